@@ -1,5 +1,6 @@
 package io.stillframe.backup;
 
+import java.util.ArrayList;
 import static io.stillframe.backup.TestCluster.URI;
 import static io.stillframe.backup.TestCluster.key;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
@@ -64,16 +65,18 @@ class OnlineRestoreLimitsTest extends OnlineFixture {
         get(key(1));
         beginOutage();
         simulator.network().setDelay(20_000_000);
-        CompletableFuture<?> write =
-                restored.client.write(new Write(List.of(), List.of(Step.delete(key(1)), Step.delete(key(100))), false));
-        simulator.runFor(Duration.ofMillis(15));
-        simulator.network().breakConnections(1);
-        simulator.runUntil(write::isDone, Duration.ofMinutes(1));
+        List<ErrorCode> codes = new ArrayList<>();
+        for (int cutAtMillis = 5; cutAtMillis <= 65; cutAtMillis += 10) {
+            CompletableFuture<?> write = restored.client.write(
+                    new Write(List.of(), List.of(Step.delete(key(1)), Step.delete(key(100))), false));
+            simulator.runFor(Duration.ofMillis(cutAtMillis));
+            simulator.network().breakConnections(1);
+            simulator.runUntil(write::isDone, Duration.ofMinutes(1));
+            codes.add(Futures.codeOf(write.exceptionNow()));
+            assertThat(get(key(1)).isLive()).isTrue();
+        }
 
-        assertThat(get(key(1)).isLive()).isTrue();
-        KnownIssue.expectedToFail(
-                "UNKNOWN",
-                () -> assertThat(Futures.codeOf(write.exceptionNow())).isEqualTo(ErrorCode.UNAVAILABLE));
+        KnownIssue.expectedToFail("UNKNOWN", () -> assertThat(codes).containsOnly(ErrorCode.UNAVAILABLE));
     }
 
     /** Nodes 1 and 2 miss the whole job, and are all that is left of the metadata group. The keys are on nodes 4 to 6. */
