@@ -248,6 +248,24 @@ class LostNewestTest extends ClusterFixture {
     }
 
     @Test
+    void aStandbyThatNeverSawThemIsPromotedOnlyAtOnce() {
+        TestCluster other = anotherCluster("b", 3);
+        JobInfo standby = other.untilWaitingFor(other.startStandby(), "next backup");
+        other.call(new JobCalls.PauseJob(standby.job()));
+        earlierFiles = Set.copyOf(destination.files().keySet());
+        cluster.load(10, 3);
+        cluster.completed(cluster.startIncremental());
+        loseLaterFiles(false);
+
+        other.call(new JobCalls.ResumeJob(standby.job()));
+        other.call(new JobCalls.PromoteJob(standby.job(), false));
+        pass(30);
+
+        assertThat(other.status().warnings()).anyMatch(warning -> warning.contains(REFUSAL));
+        other.completed(other.call(new JobCalls.PromoteJob(standby.job(), true)));
+    }
+
+    @Test
     void aStandbysHoldShowsThatTheWholeShareHasGoneBack() {
         Map<String, byte[]> snapshot = Map.copyOf(destination.files());
         cluster.completed(cluster.startIncremental());

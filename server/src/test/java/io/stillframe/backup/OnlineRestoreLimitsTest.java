@@ -1,6 +1,5 @@
 package io.stillframe.backup;
 
-import java.util.ArrayList;
 import static io.stillframe.backup.TestCluster.URI;
 import static io.stillframe.backup.TestCluster.key;
 import static io.stillframe.backup.api.JobCalls.NEWEST;
@@ -19,6 +18,7 @@ import io.stillframe.protocol.Step;
 import io.stillframe.protocol.Write;
 import io.stillframe.runtime.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

@@ -22,7 +22,6 @@ import io.stillframe.runtime.Futures;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,7 +50,7 @@ record FirstLoad(Term term, FencedLoad load, FillProcedure fills) {
     }
 
     private CompletableFuture<Job> goRound(Job job, Throwable failure) {
-        Optional<Following> warier = damagedIn(job, failure).flatMap(id -> suspecting(job.following(), id));
+        Optional<Following> warier = damagedIn(job, failure).flatMap(job.following()::suspecting);
         // Whoever has promoted it at once has agreed to the time that it showed, and to no earlier one.
         if (warier.isEmpty()
                 || job.following().promotion().compareTo(Promotion.AT_ONCE) >= 0
@@ -76,21 +75,6 @@ record FirstLoad(Term term, FencedLoad load, FillProcedure fills) {
         return job.with(job.restore()
                 .loading(round.chain(), round.asOf(), state.mayLackKeys())
                 .with(following.beginning(round)));
-    }
-
-    /** Empty if the backup has failed it before. */
-    private static Optional<Following> suspecting(Following before, String id) {
-        return Optional.of(new Following(
-                        before.rounds(),
-                        before.round(),
-                        before.promotion(),
-                        before.problem(),
-                        before.needsKey(),
-                        before.failures(),
-                        before.carefulBefore(),
-                        Stream.concat(Stream.of(id), before.suspects().stream()).toList(),
-                        before.relayedFrom()))
-                .filter(_ -> !before.suspects().contains(id));
     }
 
     /** The nodes report only the file's name. */

@@ -83,7 +83,10 @@ record NextRound(
         }
         Optional<String> doubt = latest.doubt()
                 .or(() -> doubtAboutOwner(archive, source))
-                .or(() -> promoted ? doubtAboutSuccessor(plan, latest, now) : Optional.empty());
+                .or(() -> promoted ? doubtAboutSuccessor(plan, latest, now) : Optional.empty())
+                .or(() -> promoted
+                        ? archive.traces().lossAfter(source, Math.max(latest.asOf(), plan.asOf()))
+                        : Optional.empty());
         if (latest.asOf() <= plan.asOf() && doubt.isPresent()) {
             Optional<NextRound> onward = leap.get();
             if (onward.isPresent()) {

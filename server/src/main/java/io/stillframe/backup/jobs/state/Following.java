@@ -3,6 +3,7 @@ package io.stillframe.backup.jobs.state;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -170,6 +171,16 @@ public record Following(
                 .limit(SUSPECTS_MAX)
                 .toList();
         return new Following(rounds, round, promotion, problem, needsKey, failures, carefulBefore, blamed, relayedFrom);
+    }
+
+    /** Empty if it suspects the backup already, or can remember no more. */
+    public Optional<Following> suspecting(String id) {
+        if (suspects.contains(id) || suspects.size() >= SUSPECTS_MAX) {
+            return Optional.empty();
+        }
+        List<String> more = Stream.concat(Stream.of(id), suspects.stream()).toList();
+        return Optional.of(
+                new Following(rounds, round, promotion, problem, needsKey, failures, carefulBefore, more, relayedFrom));
     }
 
     public Following stoppedBy(String reason, boolean forKey) {
