@@ -1,5 +1,6 @@
 package io.stillframe.repair;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.stillframe.audit.SpanSet;
 import io.stillframe.backup.api.RepairCalls.CutRestore;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
@@ -29,11 +30,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes up for what the metadata group forgot each time that it was refounded. */
 final class Refoundings {
 
-    private static final String TABLE = "refoundings.1";
+    private static final String TABLE = Reconciler.REFOUNDINGS;
 
     /**
      * One refounding.
@@ -41,8 +43,21 @@ final class Refoundings {
      * @param forgotten the fences of restores that the group has lost track of
      * @param mustEndChains whether it has yet to keep every later backup from following an earlier one
      * @param knownThrough the group had every change up to this time; 0 if that is not known
+     * @param signs until the {@link Reconciler} has taken them in, as the first term begins
      */
-    record Row(long at, List<Integer> lost, List<FenceSeen> forgotten, boolean mustEndChains, long knownThrough) {}
+    record Row(
+            long at,
+            List<Integer> lost,
+            List<FenceSeen> forgotten,
+            boolean mustEndChains,
+            long knownThrough,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Signs signs) {
+        Row done() {
+            return new Row(at, lost, forgotten, false, knownThrough, null);
+        }
+    }
 
     private final Term term;
     private final SchedulesInRepair schedules;
@@ -53,6 +68,12 @@ final class Refoundings {
         this.schedules = schedules;
         table = term.leader().table(TABLE, Row.class);
         rows().filter(Row::mustEndChains).toList().forEach(this::endChains);
+        rows().filter(row -> row.signs() != null)
+                .toList()
+                .forEach(row -> term.leader()
+                        .changes()
+                        .put(table, Long.toString(row.at()), row.done())
+                        .commit());
         term.leader().addWarnings(this::unconfirmed);
     }
 
@@ -97,9 +118,11 @@ final class Refoundings {
     }
 
     /** The row that the group is refounded with. */
-    static Map<String, byte[]> note(long now, List<Integer> lost, List<FenceSeen> forgotten, long knownThrough) {
+    static Map<String, byte[]> note(
+            long now, List<Integer> lost, List<FenceSeen> forgotten, long knownThrough, Signs signs) {
         return Map.of(
-                TABLE + "/" + now, Json.toBytes(new Row(now, lost, forgotten, !forgotten.isEmpty(), knownThrough)));
+                TABLE + "/" + now,
+                Json.toBytes(new Row(now, lost, forgotten, !forgotten.isEmpty(), knownThrough, signs)));
     }
 
     /** Takes in the births that the cluster's own backups remember. Call it before the repair's fork. */
@@ -143,16 +166,14 @@ final class Refoundings {
                 forgotten.addAll(gates);
                 schedules.jobs().noteRestored();
             }
-            endChains(new Row(now, lost, List.copyOf(forgotten), true, 0));
+            endChains(new Row(now, lost, List.copyOf(forgotten), true, 0, null));
         });
     }
 
     /** A backup may have left out a forgotten restore's rows, and no incremental would know to take them in. */
     private void endChains(Row row) {
         long at = row.at();
-        Changes changes = term.leader()
-                .changes()
-                .put(table, Long.toString(at), new Row(at, row.lost(), row.forgotten(), false, row.knownThrough()));
+        Changes changes = term.leader().changes().put(table, Long.toString(at), row.done());
         schedules.jobs().noteWindow("refounded-" + at, at, at, at, null, false, changes);
         schedules.unchainBefore(at, changes);
         changes.commit();

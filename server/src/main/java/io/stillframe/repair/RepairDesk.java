@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.stillframe.audit.DifferingReplicas;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairReport;
-import io.stillframe.backup.jobs.Reconciler;
 import io.stillframe.backup.jobs.RefoundedJobs;
 import io.stillframe.backup.jobs.Signs;
 import io.stillframe.backup.jobs.state.Term;
@@ -342,8 +341,8 @@ public final class RepairDesk {
                     amended.putAll(SchedulesInRepair.amendments(rows));
                     RefoundedJobs jobs = new RefoundedJobs(rows, order.fences(), Refounding.ID_MARGIN, now);
                     amended.putAll(jobs.amendments());
-                    amended.putAll(Refoundings.note(now, order.lost(), jobs.forgotten(), order.knownThrough()));
-                    amended.putAll(Reconciler.note(Signs.of(now, order.role(), order.fences(), jobs.forgotten())));
+                    Signs signs = Signs.of(now, order.role(), order.fences(), jobs.forgotten());
+                    amended.putAll(Refoundings.note(now, order.lost(), jobs.forgotten(), order.knownThrough(), signs));
                     return amended;
                 })
                 .thenApply(_ -> new Call.Ok());

@@ -51,6 +51,18 @@ class ClosedClusterInRepairTest extends RepairFixture {
         assertServesOnlyOnceReopened(1, 4, 5, 6);
     }
 
+    @Test
+    void norIfOnlyTheClaimInTheNamedCollectionShowsIt() {
+        form(3);
+        TestNode survivor = node(1);
+        survivor.cutPower();
+        close();
+        destroy(2, 3);
+        survivor.start();
+
+        assertServesOnlyOnceReopened(1);
+    }
+
     private void close() {
         cluster.completed(cluster.startFull());
         TestCluster next = new TestCluster(simulator, "b", 1, destination);

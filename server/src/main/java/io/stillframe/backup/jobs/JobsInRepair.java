@@ -60,7 +60,7 @@ public record JobsInRepair(JobCoordinator coordinator) {
             throw new StillframeException(
                     ErrorCode.ERR,
                     "no remaining node has seen this cluster's restore end. If it did end, name a collection with this cluster's own backups with --from. Otherwise %s, and run `stillframe init --restore` again"
-                            .formatted(last.filter(job -> job.phase().isSteerable())
+                            .formatted(last.filter(job -> job.phase().isSteerable() && !job.isIrrevocable())
                                     .map(job -> "run `stillframe job cancel " + job.id() + "`, repeat the repair")
                                     .orElse("start its nodes with empty directories")));
         }

@@ -22,19 +22,17 @@ import io.stillframe.history.Birth;
 import io.stillframe.history.Branch;
 import io.stillframe.history.RoleKind;
 import io.stillframe.meta.Lookout;
-import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindSuccessor;
-import io.stillframe.protocol.Json;
 import io.stillframe.protocol.Span;
 import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.RepairPort.RoleSeen;
 import io.stillframe.range.state.FenceToken;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +44,11 @@ import org.jspecify.annotations.Nullable;
  * and once all ranges serve, when their logs have been applied. See {@code journal/reconciling-a-refounded-group.md}.
  */
 public final class Reconciler {
-    private static final String TABLE = "signs.1";
-    private static final String KEY = "refounding";
+    /** The table with a row for each time that the group was refounded. */
+    public static final String REFOUNDINGS = "refoundings.1";
+
+    /** The part of such a row that matters here. The repairs' own part of the leader drops it, in a later commit than this class makes. */
+    record Refounded(@Nullable Signs signs) {}
 
     private record Saved(List<Branch> branches, @Nullable ClaimLook claim) {}
 
@@ -65,19 +66,10 @@ public final class Reconciler {
         this.forks = ledger.forks();
     }
 
-    /** The row that the group is refounded with. */
-    public static Map<String, byte[]> note(Signs signs) {
-        return Map.of(TABLE + "/" + KEY, Json.toBytes(signs));
-    }
-
-    /** The row goes last, so the next term repeats whatever this one has not committed. */
     void start() {
-        MetaTable<Signs> table = term.leader().table(TABLE, Signs.class);
-        Signs signs = table.get(KEY);
-        if (signs != null) {
-            reconcile(signs, true, null);
-            term.leader().changes().delete(table, KEY).commit();
-        }
+        term.leader().table(REFOUNDINGS, Refounded.class).rows().values().stream()
+                .flatMap(row -> Stream.ofNullable(row.signs()))
+                .forEach(signs -> reconcile(signs, true, null));
     }
 
     /**
