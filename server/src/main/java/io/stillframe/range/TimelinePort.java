@@ -27,6 +27,8 @@ public interface TimelinePort {
      * @param resumed whether it has kept its clock in the established timeline through a restart
      * @param givenUpTime what such a clock shows if the node has since given it up, or else 0; 0 from version 0.7.0 and before
      * @param latestByTicks see {@link io.stillframe.range.clock.Timelines#latestByTicks}
+     * @param latestIfBehind see {@link io.stillframe.range.clock.Timelines#latestIfBehind}; 0 from 0.8.0 and before
+     * @param earlierLeadNanos see {@link io.stillframe.range.clock.Timelines#earlierLeadNanos}; 0 from 0.8.0 and before
      * @param synchronised whether a time service vouches for its wall clock
      * @param fellows the members of its replicas' ranges; null from version 0.5.0 and before
      * @param partners null from version 0.6.0 and before
@@ -41,6 +43,8 @@ public interface TimelinePort {
             boolean resumed,
             long givenUpTime,
             long latestByTicks,
+            long latestIfBehind,
+            long earlierLeadNanos,
             boolean synchronised,
             @Nullable List<Integer> fellows,
             @Nullable Partners partners,

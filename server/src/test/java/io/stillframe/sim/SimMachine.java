@@ -17,6 +17,7 @@ public final class SimMachine {
     private final double rateError;
     private long wallOffsetNanos;
     private boolean hasTimeService = true;
+    private boolean timeServiceErrs;
     private long diskStuckUntilNanos;
     private @Nullable Long clockOriginNanos;
 
@@ -45,9 +46,14 @@ public final class SimMachine {
         hasTimeService = running;
     }
 
+    /** Whether that service also vouches for a wrong clock. */
+    public void setTimeServiceErring(boolean erring) {
+        timeServiceErrs = erring;
+    }
+
     public boolean isSynchronised() {
         return hasTimeService
-                && Math.abs(wallOffsetNanos) < Duration.ofSeconds(1).toNanos();
+                && (timeServiceErrs || Math.abs(wallOffsetNanos) < Duration.ofSeconds(1).toNanos());
     }
 
     public void stepWall(Duration step) {

@@ -21,6 +21,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -114,7 +116,22 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, Naviga
                 .count();
         return members < Math.min(Charter.MEMBERS_MAX, answers.size())
                 || members < binding.getFirst().majority()
-                || standings().anyMatch(standing -> standing.established() == established && standing.contradicted());
+                || standings().anyMatch(standing -> standing.established() == established && standing.contradicted())
+                || hasLeftLaterTimeBehind();
+    }
+
+    /** Whether a node that has yet to hear of the established timeline is ahead of it. */
+    private boolean hasLeftLaterTimeBehind() {
+        long established = established();
+        return surveys()
+                .filter(survey -> survey.standing().established() == established
+                        && survey.standing().measured())
+                .mapToLong(TimelinePort.Survey::highest)
+                .max()
+                .stream()
+                .anyMatch(time -> surveys()
+                        .anyMatch(survey -> survey.standing().measured()
+                                && survey.highest() - time > WallLead.LAG_MIN.toNanos()));
     }
 
     /** Spread evenly over the zones, and in each over the ids, since nodes that were started together tend to fail together. */
@@ -216,6 +233,9 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, Naviga
         if (believesWallClocks() && (isColdStart() || isAhead(wallTime()))) {
             return leadNanos;
         }
+        if (isAhead(wallTime()) && ticksAllowWallTime(TimelinePort.Survey::latestIfBehind)) {
+            return leadNanos;
+        }
         if (isColdStart() && ticksRefuteWallClocks()) {
             return timeByTicks() - highestTimestamp();
         }
@@ -235,11 +255,34 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, Naviga
                 && !isWallTimeConfirmed();
     }
 
-    /** By the ticks of a machine that was not rebooted, or by most nodes' time services: one of those has then reached it. */
+    /**
+     * By the ticks of a machine that was not rebooted, by most nodes' time services, or by a probation. The last two do not
+     * outweigh a jump that the nodes saw before, nor a silent node that may have run throughout.
+     */
     private boolean isWallTimeConfirmed() {
+        if (ticksAllowWallTime(TimelinePort.Survey::latestByTicks)
+                || ticksAllowWallTime(TimelinePort.Survey::latestIfBehind)) {
+            return true;
+        }
+        return (credit.probationOver() || holdsForMost(TimelinePort.Survey::synchronised))
+                && !holdsForMost(survey -> survey.earlierLeadNanos() > credit.jumpNanosMax())
+                && !hasSilentWitness();
+    }
+
+    private boolean ticksAllowWallTime(ToLongFunction<TimelinePort.Survey> latest) {
         long wallTime = wallTime();
-        return surveys().filter(TimelinePort.Survey::synchronised).count() > answers.size() / 2
-                || surveys().anyMatch(survey -> survey.latestByTicks() + WallLead.TOLERANCE.toNanos() >= wallTime);
+        return surveys().mapToLong(latest).anyMatch(time -> time + WallLead.TOLERANCE.toNanos() >= wallTime);
+    }
+
+    private boolean holdsForMost(Predicate<TimelinePort.Survey> claim) {
+        return surveys().filter(claim).count() > answers.size() / 2;
+    }
+
+    /** Leaves out the nodes that were declared lost, and those that had died and been replaced before the outage. */
+    private boolean hasSilentWitness() {
+        Set<Integer> fellows = fellows();
+        return silent().stream()
+                .anyMatch(node -> !credit.gone().contains(node) && (fellows.contains(node) || !dead.contains(node)));
     }
 
     /** Whether most of these nodes' wall clocks show about this time. */
@@ -315,11 +358,16 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, Naviga
 
     /** Whether the nodes that answer hold replicas, and no other node is a member of their ranges. */
     private boolean haveOutlivedTheSilent() {
+        Set<Integer> members = fellows();
+        return !members.isEmpty() && answers.keySet().containsAll(members);
+    }
+
+    private Set<Integer> fellows() {
         Set<Integer> members = new HashSet<>();
         for (TimelinePort.Survey survey : surveys().toList()) {
             members.addAll(Objects.requireNonNullElse(survey.fellows(), nodes));
         }
-        return !members.isEmpty() && answers.keySet().containsAll(members);
+        return members;
     }
 
     /**

@@ -92,6 +92,9 @@ public final class Timekeeper {
     /** An operator's word holds until cluster time is sound again, so that it cannot weaken a later outage. */
     private final Set<Integer> declaredLost = new TreeSet<>();
 
+    /** All that were ever declared lost. This matters only until the node is {@link #sure}. */
+    private final Set<Integer> gone = new TreeSet<>();
+
     private List<Charter> saved;
     private CompletableFuture<Void> saving = CompletableFuture.completedFuture(null);
     private CompletableFuture<Void> unmarking = CompletableFuture.completedFuture(null);
@@ -170,6 +173,7 @@ public final class Timekeeper {
     /** An operator says that the node is gone for good, and so serves no range. */
     public void onDeclaredLost(int node) {
         declaredLost.add(node);
+        gone.add(node);
     }
 
     public void tick() {
@@ -246,7 +250,7 @@ public final class Timekeeper {
         if (timelines.clock().mayLag() && timelines.standing().measured()) {
             warnings.add(
                     leadNanos > WallLead.TOLERANCE.toNanos()
-                            ? "by the wall clocks the cluster was off for %s, which no time service has confirmed. If they are wrong, set them. If they are right, run `stillframe clock accept`, or wait until they have shown that for %d minutes. Until then keys that may have expired, and new lifetimes, are refused"
+                            ? "by the wall clocks the cluster was off for %s, which is not confirmed. If they are wrong, set them. If they are right, run `stillframe clock accept`. They are also believed after %d minutes, unless they were ahead before the outage, or a node that does not answer may know better. Until then keys that may have expired, and new lifetimes, are refused"
                                     .formatted(lead, WallLead.PROBATION.toMinutes())
                             : "the wall clocks disagree on how long the cluster was off. Set them, and start the nodes that are down. For up to %d minutes, keys that may have expired, and new lifetimes, are refused"
                                     .formatted(WallLead.PROBATION.toMinutes()));
@@ -269,7 +273,7 @@ public final class Timekeeper {
     private boolean isTimeToSave() {
         TickNote ticks = timelines.tickNote();
         return timelines.clock().now() - savedTime > TIME_SAVE.toNanos()
-                || (ticks != null && (savedTicks == null || !savedTicks.boot().equals(ticks.boot())));
+                || (ticks != null && (savedTicks == null || !ticks.addsNothingTo(savedTicks)));
     }
 
     /** No node runs 0.7.0 any more, and none was further ahead of cluster time than twice the widest bounds. */
@@ -322,9 +326,9 @@ public final class Timekeeper {
     }
 
     private Credit credit(Standing standing) {
-        long outageNanosMax =
-                standing.dueJumpNanos() > 0 ? Long.MAX_VALUE : Math.max(WallLead.LAG_MIN.toNanos(), jumpNanosMax());
-        return new Credit(dueJumpNanos(standing), jumpNanosMax(), outageNanosMax);
+        long outageNanosMax = Math.max(WallLead.LAG_MIN.toNanos(), jumpNanosMax());
+        return new Credit(
+                dueJumpNanos(standing), jumpNanosMax(), outageNanosMax, standing.dueJumpNanos() > 0, List.copyOf(gone));
     }
 
     private CompletableFuture<Admin.ClocksAccepted> acceptClocks() {

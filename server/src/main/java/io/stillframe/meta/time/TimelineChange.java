@@ -124,7 +124,7 @@ final class TimelineChange {
                     !counted.holdsOutageBack()
                             || cluster.has(Feature.OUTAGE_PROBATION)
                             || lost.containsAll(counted.silent()),
-                    "no time service confirms how long the cluster was off, and nodes " + counted.silent()
+                    "nothing confirms how long the cluster was off, and nodes " + counted.silent()
                             + " do not answer and may run the previous release. Start them, and run `stillframe node lost ID` for any that is gone for good");
             return prove(counted, counted, 0)
                     .thenCompose(before -> closeWayBackIfLagging(before)

@@ -30,6 +30,10 @@ final class PossibleLag {
         samples.clear();
     }
 
+    boolean isSettled() {
+        return settled;
+    }
+
     /** The latest wall clock's time, if cluster time may yet jump there. */
     OptionalLong review(long clusterTime, long nowNanos) {
         samples.values().removeIf(sample -> nowNanos - sample.atNanos() > SILENCE_NANOS);

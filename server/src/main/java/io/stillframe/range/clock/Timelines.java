@@ -43,9 +43,16 @@ public final class Timelines {
     private long established = Charter.NONE;
     private long floor;
     private long newestLogged;
+    private volatile long largeLeadNanos;
     private @Nullable ClockMemo memo;
     private boolean resumed;
     private @Nullable MemberClock givenUp;
+
+    /**
+     * Bounds on a timeline that was replaced without this node, for as long as they prove the present one to be behind.
+     * Machines that rebooted while it was cut off go on from where they had stopped.
+     */
+    private @Nullable Bounds leftBehind;
 
     private @Nullable TickNote lastRun;
 
@@ -84,8 +91,11 @@ public final class Timelines {
         remember();
     }
 
-    /** What a {@linkplain #isResumed resumed} clock that was given up shows, or 0. It bounds no time, but can refute wall clocks. */
+    /** What a clock that was given up, or left behind, shows, or 0. It bounds no time, but can refute wall clocks. */
     public long givenUpTime() {
+        if (leftBehind != null) {
+            return leftBehind.at(environment.steadyNanos()).middle();
+        }
         return givenUp == null ? 0 : givenUp.read(environment.steadyNanos());
     }
 
@@ -94,10 +104,20 @@ public final class Timelines {
         return lastRun == null ? 0 : lastRun.latestAt(environment.boot(), environment.steadyNanos());
     }
 
+    /** The latest that the time can be, if this node's ticks prove that the established timeline is behind, or else 0. */
+    public long latestIfBehind() {
+        return leftBehind != null && isProvenBehind() ? leftBehind.latestAt(environment.steadyNanos()) : 0;
+    }
+
+    /** How far this node saw the wall clocks ahead of cluster time when it last ran, if they may still be. */
+    public long earlierLeadNanos() {
+        return lastRun == null ? 0 : lastRun.lastingLeadNanos(environment.wallNanos());
+    }
+
     /** Null unless this node knows cluster time, and that does not lag. Any thread may call this. */
     public @Nullable TickNote tickNote() {
         return clock.isOrdered() && clock.mayStampWrites() && !clock.mayLag()
-                ? new TickNote(environment.boot(), environment.steadyNanos(), clock.now())
+                ? new TickNote(environment.boot(), environment.steadyNanos(), clock.now(), largeLeadNanos)
                 : null;
     }
 
@@ -181,6 +201,9 @@ public final class Timelines {
         if (charter.id() <= established) {
             return;
         }
+        if (leftBehind == null) {
+            leftBehind = boundsByOwnTicks();
+        }
         bind(charter);
         established = charter.id();
         givenUp = null;
@@ -244,6 +267,7 @@ public final class Timelines {
                     .ifPresent(wall ->
                             wallLead.note(wall - Math.clamp(wall, bounds.earliest(), bounds.latest()), nowNanos));
         }
+        largeLeadNanos = wallLead.nanos() > WallLead.LAG_MIN.toNanos() ? wallLead.nanos() : 0;
         binding.values().forEach(timeline -> timeline.steer(wallLead.isBelieved(), nowNanos));
         remember();
         publish();
@@ -257,6 +281,9 @@ public final class Timelines {
         long nowNanos = environment.steadyNanos();
         MemberClock own = isMeasured(established) ? null : ownClock();
         long known = own == null ? clock.now() : Math.max(clock.now(), own.read(nowNanos));
+        if (leftBehind != null) {
+            known = Math.max(known, leftBehind.earliestAt(nowNanos));
+        }
         return binding.values().stream()
                 .flatMap(timeline -> Stream.ofNullable(timeline.bounds(nowNanos)))
                 .mapToLong(Bounds::earliest)
@@ -273,7 +300,7 @@ public final class Timelines {
                         .map(timeline -> timeline.charter().id())
                         .toList(),
                 isMeasured(established),
-                current != null && (current.isContradicted() || isOvertaken()),
+                current != null && (current.isContradicted() || isOvertaken() || isProvenBehind()),
                 current == null ? 0 : current.answeringMembers(environment.steadyNanos()),
                 wallLead.nanos(),
                 wallLead.dueJumpNanos());
@@ -286,6 +313,21 @@ public final class Timelines {
     private boolean isOvertaken() {
         Bounds bounds = establishedBounds(environment.steadyNanos());
         return bounds != null && newestLogged - bounds.latest() > 2 * ClusterClock.WIDTH_MAX.toNanos();
+    }
+
+    private boolean isProvenBehind() {
+        return leftBehind != null && isMeasured(established);
+    }
+
+    /** Null unless this node has kept the settled time, in its process or through a restart. */
+    private @Nullable Bounds boundsByOwnTicks() {
+        Bounds bounds = lag.isSettled() ? establishedBounds(environment.steadyNanos()) : null;
+        MemberClock kept = isResumed() ? ownClock() : givenUp;
+        if (bounds != null || kept == null) {
+            return bounds;
+        }
+        long time = kept.read(kept.steeredNanos());
+        return new Bounds(time, time, kept.steeredNanos());
     }
 
     private @Nullable MemberClock ownClock() {
@@ -323,6 +365,11 @@ public final class Timelines {
         }
         long nowNanos = environment.steadyNanos();
         Bounds union = establishedBounds(nowNanos);
+        if (leftBehind != null
+                && union != null
+                && leftBehind.earliestAt(nowNanos) - union.latest() <= WallLead.TOLERANCE.toNanos()) {
+            leftBehind = null;
+        }
         for (Timeline timeline : binding.values()) {
             Bounds bounds = timeline.bounds(nowNanos);
             union = union == null || bounds == null ? null : union.union(bounds);
@@ -332,7 +379,10 @@ public final class Timelines {
                 && !binding.values().stream()
                         .allMatch(timeline -> contacts.reachHalfOf(timeline.charter(), self, nowNanos)));
         lag.hear(self, environment.wallNanos(), nowNanos);
-        clock.setLag(lag.review(union != null ? union.earliest() : clock.now(), nowNanos), union, nowNanos);
+        OptionalLong trueTime = isProvenBehind()
+                ? OptionalLong.of(latestIfBehind())
+                : lag.review(union != null ? union.earliest() : clock.now(), nowNanos);
+        clock.setLag(trueTime, union, nowNanos);
         clock.setBounds(union, binding.size() == 1 ? binding.firstKey() : Charter.NONE, nowNanos);
     }
 }

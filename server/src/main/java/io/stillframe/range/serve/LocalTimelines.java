@@ -229,6 +229,8 @@ public final class LocalTimelines implements TimelinePort {
                 timelines.isResumed(),
                 timelines.givenUpTime(),
                 timelines.latestByTicks(),
+                timelines.latestIfBehind(),
+                timelines.earlierLeadNanos(),
                 node.environment().isWallClockSynchronised(),
                 List.copyOf(fellows),
                 timeExchange.partners(),
