@@ -5,6 +5,8 @@ import io.stillframe.protocol.Version;
 import io.stillframe.storage.row.Row;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -18,12 +20,20 @@ public final class Memtable {
 
     private static final int SLOTS_MIN = 16;
 
+    /** By chance, about one key in ten billion lies further from its home. Keys can also be chosen to share one. */
+    private static final int PROBES_MAX = 128;
+
+    private static final int NO_SLOT = -1;
+
     private final Arena arena = new Arena();
     private final Arrivals arrivals = new Arrivals(arena);
     private final SortedPieces pieces = new SortedPieces(arena, arrivals);
 
     /** Open addressing, at most half full. A slot is a key's {@linkplain #tagOf tag}, and its newest row's address. */
     private volatile AtomicLongArray slots;
+
+    /** The newest rows of the keys that found no slot. They stay here, and this overrules the slots. */
+    private final Map<Key, Integer> crowdedOut = new ConcurrentSkipListMap<>();
 
     private volatile int[] addresses;
     private int rows;
@@ -38,8 +48,9 @@ public final class Memtable {
     public void add(Version version) {
         Key key = version.key();
         long hash = Row.hash(key);
-        int slot = slotOf(slots, key, hash);
-        int previous = (int) slots.getPlain(slot);
+        int crowdedAddress = crowdedAddressOf(key);
+        int slot = crowdedAddress == NONE ? slotOf(slots, key, hash) : NO_SLOT;
+        int previous = slot == NO_SLOT ? crowdedAddress : (int) slots.getPlain(slot);
         int address = arena.allocate(Seals.BYTES, Row.bytesOf(version));
         Row.write(arena.data(address), Arena.offset(address), version);
         Seals.put(arena.data(address), Arena.offset(address), previous);
@@ -47,7 +58,11 @@ public final class Memtable {
             addresses = Arrays.copyOf(addresses, 2 * rows);
         }
         addresses[rows++] = address;
-        slots.setRelease(slot, (tagOf(hash) << Integer.SIZE) | address);
+        if (slot == NO_SLOT) {
+            crowdedOut.put(key, address);
+        } else {
+            slots.setRelease(slot, (tagOf(hash) << Integer.SIZE) | address);
+        }
         if (previous == NONE && ++keys > slots.length() / 2) {
             grow();
         }
@@ -56,7 +71,12 @@ public final class Memtable {
     /** The address of the key's newest row that is at or before both the address and the timestamp, if it has one. */
     public int find(Key key, long hash, int lastAddress, long asOf) {
         AtomicLongArray index = slots;
-        int address = (int) index.getAcquire(slotOf(index, key, hash));
+        // Growing can crowd a key out, so this comes after the index has been read.
+        int address = crowdedAddressOf(key);
+        if (address == NONE) {
+            int slot = slotOf(index, key, hash);
+            address = slot == NO_SLOT ? NONE : (int) index.getAcquire(slot);
+        }
         // Another key may have taken the slot since it was seen to be free. All its rows are too new to be returned.
         while (address != NONE
                 && (address > lastAddress || Row.timestamp(arena.data(address), Arena.offset(address)) > asOf)) {
@@ -102,9 +122,15 @@ public final class Memtable {
         return keys;
     }
 
+    private int crowdedAddressOf(Key key) {
+        return crowdedOut.isEmpty() ? NONE : crowdedOut.getOrDefault(key, NONE);
+    }
+
     private int slotOf(AtomicLongArray index, Key key, long hash) {
         long tag = tagOf(hash);
-        for (int slot = home(index, hash); ; slot = (slot + 1) & (index.length() - 1)) {
+        int home = home(index, hash);
+        for (int probes = 0; probes < PROBES_MAX; probes++) {
+            int slot = (home + probes) & (index.length() - 1);
             long entry = index.getAcquire(slot);
             Seals.require(Seals.hasEvenParity(entry));
             int address = (int) entry;
@@ -112,6 +138,7 @@ public final class Memtable {
                 return slot;
             }
         }
+        return NO_SLOT;
     }
 
     /** The top 31 bits of the hash, and their parity. */
@@ -136,14 +163,24 @@ public final class Memtable {
         for (int i = 0; i < old.length(); i++) {
             long entry = old.getPlain(i);
             if (entry != NONE) {
-                int slot = home(grown, entry);
-                while (grown.getPlain(slot) != NONE) {
-                    slot = (slot + 1) & (grown.length() - 1);
-                }
-                grown.setPlain(slot, entry);
+                place(entry, grown);
             }
         }
         slots = grown;
+    }
+
+    private void place(long entry, AtomicLongArray index) {
+        int home = home(index, entry);
+        for (int probes = 0; probes < PROBES_MAX; probes++) {
+            int slot = (home + probes) & (index.length() - 1);
+            if (index.getPlain(slot) == NONE) {
+                index.setPlain(slot, entry);
+                return;
+            }
+        }
+        int address = (int) entry;
+        Seals.check(arena, address);
+        crowdedOut.put(Row.key(arena.data(address), Arena.offset(address)), address);
     }
 
     /** From the hash's top bits, so that growing goes through both indexes in order. */

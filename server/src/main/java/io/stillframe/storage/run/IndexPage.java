@@ -1,6 +1,7 @@
 package io.stillframe.storage.run;
 
 import io.stillframe.mvcc.Cursor;
+import io.stillframe.runtime.Invariants;
 import io.stillframe.storage.row.Bytes;
 import io.stillframe.storage.row.Fields;
 import io.stillframe.storage.row.Row;
@@ -38,6 +39,8 @@ final class IndexPage {
     private final int offsetsAt;
     private final int filterAt;
     private final int filterHeader;
+    private final int filterChecksum;
+    private final int blocksChecksum;
     private final int salt;
 
     private IndexPage(byte[] bytes, Segment segment, int salt) {
@@ -46,6 +49,8 @@ final class IndexPage {
         this.offsetsAt = Separators.end(bytes, 0);
         this.filterAt = filterAt(bytes);
         this.filterHeader = RibbonFilter.header(bytes, filterAt);
+        this.filterChecksum = RibbonFilter.checksum(bytes, filterAt);
+        this.blocksChecksum = Fields.checksum(bytes, 0, filterAt);
         this.salt = salt;
     }
 
@@ -71,7 +76,7 @@ final class IndexPage {
     }
 
     boolean mayHold(long hash) {
-        return RibbonFilter.mayHold(bytes, filterAt, filterHeader, hash);
+        return RibbonFilter.mayHold(bytes, filterAt, filterHeader, filterChecksum, hash);
     }
 
     /** See {@link RunSieve}. */
@@ -88,8 +93,11 @@ final class IndexPage {
         return Separators.count(bytes, 0);
     }
 
-    /** The last block that starts at or before the position, or -1. */
+    /** The last block that starts at or before the position, or -1. A changed separator would lead to another one. */
     int blockOf(Cursor position) {
+        Invariants.check(
+                Fields.checksum(bytes, 0, filterAt) == blocksChecksum,
+                "a cached index does not change. Check this machine's memory");
         return Separators.find(bytes, 0, position, segment.newest());
     }
 

@@ -21,6 +21,9 @@ public final class RecentKeys {
     /** A full generation is wrong about one key in a hundred. */
     private static final int KEYS_PER_WORD = 5;
 
+    /** Keeps each word's parity even. A word in which a bit has flipped denies no key. */
+    private static final long PARITY_BIT = 1;
+
     private static final int BITS_PER_KEY = 6;
     private static final int BIT_NUMBER_BITS = 6;
     private static final long REMIX = 0xbf58476d1ce4e5b9L;
@@ -63,7 +66,8 @@ public final class RecentKeys {
             long bits = bitsOf(hash);
             int generations = UNCOVERED;
             for (int i = 0; i < filters.length; i++) {
-                generations |= (filters[i][wordOf(hash, filters[i].length)] & bits) == bits ? 1 << i : 0;
+                long word = filters[i][wordOf(hash, filters[i].length)];
+                generations |= (word & bits) == bits || parityOf(word) != 0 ? 1 << i : 0;
             }
             return generations;
         }
@@ -91,7 +95,7 @@ public final class RecentKeys {
 
     public void add(long hash) {
         long[][] filters = view.filters();
-        filters[filters.length - 1][wordOf(hash, words)] |= bitsOf(hash);
+        addTo(filters[filters.length - 1], hash);
         keysInNewest++;
     }
 
@@ -109,7 +113,7 @@ public final class RecentKeys {
         if (keysInOlder == (long) KEYS_PER_WORD * older.length && !beginOlder()) {
             return false;
         }
-        older[wordOf(hash, words)] |= bitsOf(hash);
+        addTo(older, hash);
         keysInOlder++;
         return true;
     }
@@ -145,7 +149,18 @@ public final class RecentKeys {
         return view;
     }
 
-    /** All of a key's bits share one word. Old segments' filters were made the same way, so this must not change. */
+    /** Leaves the word's parity as it was. */
+    private static void addTo(long[] filter, long hash) {
+        int word = wordOf(hash, filter.length);
+        long added = bitsOf(hash) & ~filter[word];
+        filter[word] ^= added | parityOf(added);
+    }
+
+    private static long parityOf(long word) {
+        return Long.bitCount(word) & PARITY_BIT;
+    }
+
+    /** All of a key's bits share one word. */
     private static int wordOf(long hash, int words) {
         return (int) (((hash >>> Integer.SIZE) * words) >>> Integer.SIZE);
     }
@@ -156,6 +171,6 @@ public final class RecentKeys {
         for (int i = 1; i <= BITS_PER_KEY; i++) {
             bits |= 1L << (mixed >>> (Long.SIZE - i * BIT_NUMBER_BITS));
         }
-        return bits;
+        return bits & ~PARITY_BIT;
     }
 }

@@ -78,11 +78,16 @@ final class RibbonFilter {
         return Fields.getChar(array, at + COLUMN_BYTES_OFFSET) << Byte.SIZE | array[at];
     }
 
-    static boolean mayHold(byte[] array, int at, long hash) {
-        return mayHold(array, at, header(array, at), hash);
+    /** Of the filter that starts there, as it is in memory. */
+    static int checksum(byte[] array, int at) {
+        return Fields.checksum(array, at, array.length - at);
     }
 
-    static boolean mayHold(byte[] array, int at, int header, long hash) {
+    /**
+     * A flipped bit changes only one column. So the word of two is taken, and that of one only if the filter still has its
+     * checksum. Of ten columns, just one denies about one absent key in a hundred.
+     */
+    static boolean mayHold(byte[] array, int at, int header, int checksum, long hash) {
         int columnBytes = header >>> Byte.SIZE;
         long mixed = mix(hash, (byte) header);
         int start = startOf(mixed, (columnBytes - 1) * Byte.SIZE);
@@ -92,12 +97,12 @@ final class RibbonFilter {
         int bit = 0;
         for (int column = at + HEADER_BYTES; column < array.length; column += columnBytes, bit++) {
             int parity = Long.bitCount(Fields.getLong(array, column + start / Byte.SIZE) & band);
-            mismatches |= (parity ^ (fingerprint >>> bit)) & 1;
-            if (bit == COLUMNS_AT_ONCE - 1 && mismatches != 0) {
+            mismatches += (parity ^ (fingerprint >>> bit)) & 1;
+            if (bit >= COLUMNS_AT_ONCE - 1 && mismatches > 1) {
                 return false;
             }
         }
-        return mismatches == 0;
+        return mismatches == 0 || (mismatches == 1 && checksum(array, at) != checksum);
     }
 
     /** Loads what a probe looks at first. The filter has that many columns. */

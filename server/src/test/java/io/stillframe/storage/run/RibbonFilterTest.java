@@ -2,10 +2,10 @@ package io.stillframe.storage.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stillframe.KnownIssue;
 import io.stillframe.storage.row.Bytes;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +23,7 @@ class RibbonFilterTest {
             hashes[keys / 2] = hashes[0];
             byte[] filter = filterOf(hashes, 1 + keys % RibbonFilter.COLUMNS);
 
-            assertThat(LongStream.of(hashes).allMatch(hash -> RibbonFilter.mayHold(filter, 0, hash)))
+            assertThat(LongStream.of(hashes).allMatch(probeOf(filter)))
                     .isTrue();
         }
     }
@@ -34,26 +34,31 @@ class RibbonFilterTest {
         byte[] filter = filterOf(random.longs(2048).toArray(), columns);
 
         long mistakes = random.longs(PROBES)
-                .filter(hash -> RibbonFilter.mayHold(filter, 0, hash))
+                .filter(probeOf(filter))
                 .count();
 
         assertThat(mistakes).isLessThan((PROBES >> columns) * 5L / 4);
         assertThat(filter.length * 8.0 / 2048 / columns).isLessThan(1.13);
     }
 
-    @Test
-    void aBitThatFlipsInMemoryHidesNoKey() {
-        long[] hashes = random.longs(2048).toArray();
-        byte[] filter = filterOf(hashes, RibbonFilter.COLUMNS);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6, 10})
+    void aBitThatFlipsInMemoryHidesNoKey(int columns) {
+        long[] hashes = random.longs(512).toArray();
+        byte[] filter = filterOf(hashes, columns);
+        LongPredicate mayHold = probeOf(filter);
 
-        filter[100] ^= 1;
+        for (int bit = 0; bit < filter.length * Byte.SIZE; bit++) {
+            filter[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+            assertThat(LongStream.of(hashes).filter(mayHold.negate())).isEmpty();
+            filter[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+        }
+    }
 
-        String reason = "keys that the filter denies";
-        KnownIssue.expectedToFail(
-                reason,
-                () -> assertThat(LongStream.of(hashes).filter(hash -> !RibbonFilter.mayHold(filter, 0, hash)))
-                        .as(reason)
-                        .isEmpty());
+    private static LongPredicate probeOf(byte[] filter) {
+        int header = RibbonFilter.header(filter, 0);
+        int checksum = RibbonFilter.checksum(filter, 0);
+        return hash -> RibbonFilter.mayHold(filter, 0, header, checksum, hash);
     }
 
     private static byte[] filterOf(long[] hashes, int columns) {
