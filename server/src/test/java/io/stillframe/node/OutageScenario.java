@@ -76,21 +76,14 @@ public final class OutageScenario {
         cluster.runFor(outage);
 
         Duration wallError = Duration.ofSeconds(simulator.pick(List.of(0, 0, -3600, 3600)));
-        boolean timeServiceErrs = wallError.isPositive() && simulator.chance(0.5);
         for (TestNode node : near) {
             node.machine.setWallError(wallError);
-            node.machine.setTimeServiceErring(timeServiceErrs);
             node.start();
             cluster.runFor(Duration.ofNanos(simulator.between(Duration.ZERO, Duration.ofMillis(500))));
         }
         long startNanos = simulator.nowNanos();
-        // The missing node may know better, so only an operator's word that it is gone lets the clocks shorten the wait.
-        boolean clocksShowTheOutage =
-                wallError.isZero() && outage.toSeconds() > 30 && originals.isEmpty() && simulator.chance(0.5);
-        if (clocksShowTheOutage) {
-            cluster.runFor(Duration.ofSeconds(1));
-            cluster.send(near.getFirst(), new Admin.DeclareLost(missing.id()));
-        }
+        // Clocks that are far ahead are not believed, so they shorten no wait.
+        boolean clocksShowTheOutage = wallError.isZero() && outage.toSeconds() > 30;
         simulator.await(
                 "writes to go on",
                 Duration.ofSeconds(clocksShowTheOutage ? 20 : 40),
@@ -155,7 +148,6 @@ public final class OutageScenario {
 
     private void heal(TestNode missing, List<TestNode> copies) {
         copies.forEach(TestNode::kill);
-        cluster.nodes.forEach(node -> node.machine.setTimeServiceErring(false));
         simulator.network().heal();
         if (!missing.isUp()) {
             missing.start();

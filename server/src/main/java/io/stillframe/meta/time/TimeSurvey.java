@@ -257,16 +257,20 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, Naviga
 
     /**
      * By the ticks of a machine that was not rebooted, by most nodes' time services, or by a probation. The last two do not
-     * outweigh a jump that the nodes saw before, nor a silent node that may have run throughout.
+     * outweigh a jump that the nodes saw before, nor silent nodes that may have run throughout. Only time services do
+     * without fewer than a third, or an ordinary power cut would leave time lagging until the last machine was up.
      */
     private boolean isWallTimeConfirmed() {
         if (ticksAllowWallTime(TimelinePort.Survey::latestByTicks)
                 || ticksAllowWallTime(TimelinePort.Survey::latestIfBehind)) {
             return true;
         }
-        return (credit.probationOver() || holdsForMost(TimelinePort.Survey::synchronised))
-                && !holdsForMost(survey -> survey.earlierLeadNanos() > credit.jumpNanosMax())
-                && !hasSilentWitness();
+        if (holdsForMost(survey -> survey.earlierLeadNanos() > credit.jumpNanosMax())) {
+            return false;
+        }
+        long witnesses = silentWitnesses();
+        return (holdsForMost(TimelinePort.Survey::synchronised) && 3 * witnesses < nodes.size())
+                || (credit.probationOver() && witnesses == 0);
     }
 
     private boolean ticksAllowWallTime(ToLongFunction<TimelinePort.Survey> latest) {
@@ -279,10 +283,11 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, Naviga
     }
 
     /** Leaves out the nodes that were declared lost, and those that had died and been replaced before the outage. */
-    private boolean hasSilentWitness() {
+    private long silentWitnesses() {
         Set<Integer> fellows = fellows();
         return silent().stream()
-                .anyMatch(node -> !credit.gone().contains(node) && (fellows.contains(node) || !dead.contains(node)));
+                .filter(node -> !credit.gone().contains(node) && (fellows.contains(node) || !dead.contains(node)))
+                .count();
     }
 
     /** Whether most of these nodes' wall clocks show about this time. */
