@@ -124,4 +124,4 @@ cannot be cancelled, and holds its history until `history.max-hold`.
 within the limits, and runs on one network loop and one writer.
 
 **The store hashes keys with CRC32C.** Keys that end in their own CRC32C all get one hash, and would make each write
-search the whole memory table. This was only reasoned about. The hash is part of the segments' format, and was kept.
+search the whole memory table. This was only reasoned about. It is [fixed](bugs/chosen-keys-crowd-the-memtable.md).

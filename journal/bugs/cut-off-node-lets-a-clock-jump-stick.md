@@ -16,4 +16,4 @@ restarting all nodes still takes up clocks that were set forward.
 **Cost.** None that was seen.
 
 **Left.** If the two machines reboot, what they see is exactly what they would after a day's outage with the third dead.
-Doubting their clocks there would put time wrong after every long power cut, so they are believed.
+They were believed until [a later fix](reboot-beside-a-cut-off-node-believes-a-jump.md).

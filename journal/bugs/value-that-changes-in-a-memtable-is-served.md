@@ -17,11 +17,10 @@ lost the row for good if it gave another row's address. Now the arena gives out 
 A binary search checks the two rows beside its end, since any row that misled it is one of those.
 
 **What no fix can close.** A value can change between its check and the socket, and so can any field or register. Closing that takes memory with ECC, or asking
-two replicas for every read. The largest unchecked part is the cached filters and indexes of segments, where a flipped bit hides keys from gets until its page is evicted.
-Checking a page at each use was not tried: a get would read kilobytes of each run instead of four words, and the gap would only narrow.
+two replicas for every read. The cached filters and indexes of segments [got their checks later](flipped-bit-in-a-filter-hides-a-key.md).
 
 **In a mixed cluster** nothing differs, since no stored or sent byte changes.
 
-**Tests.** `ChangedMemoryTest`. `RibbonFilterTest.aBitThatFlipsInMemoryHidesNoKey` is expected to fail.
+**Tests.** `ChangedMemoryTest`.
 
 **Cost.** Eight to ten bytes of memory for each unflushed row, a CRC32C of the row at each write and read of it, and two more for each sorted piece that a scan enters. It was not timed.
