@@ -13,7 +13,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Machines that reboot do not believe wall clocks which a silent node could refute, or which they had seen jump. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -63,14 +62,15 @@ class CutOffWitnessTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {60, 1_500})
-    void theOneThatRanOnEndsTheLagAsItReturns(int cutSeconds) {
+    @CsvSource({"60, 0", "60, 8", "1500, 8"})
+    void theOneThatRanOnEndsTheLagAsItReturns(int cutSeconds, int secondsBeforeItIsAsked) {
         Site site = Site.of(5, TimeService.NONE);
         site.cutWitnessOff();
         site.reboot(site.others(), Duration.ZERO);
         site.cluster.runFor(Duration.ofSeconds(cutSeconds));
 
-        site.healFor(A_MOMENT);
+        site.witness().stall("control", Duration.ofSeconds(secondsBeforeItIsAsked));
+        site.healFor(A_MOMENT.plusSeconds(secondsBeforeItIsAsked));
 
         assertThat(site.errorOfTime()).isLessThan(Duration.ofSeconds(1));
     }
@@ -81,9 +81,11 @@ class CutOffWitnessTest {
         site.witness().cutPower();
         site.reboot(site.others(), Duration.ZERO);
         site.cluster.runFor(BEYOND_THE_PROBATION);
-        assertThat(site.others()).allMatch(node -> node.node.ranges().timelines().clock().mayLag());
+        assertThat(site.others())
+                .allMatch(node -> node.node.ranges().timelines().clock().mayLag());
 
-        site.cluster.result(site.cluster.send(site.others().getFirst(), new Admin.DeclareLost(site.witness().id())));
+        site.cluster.result(site.cluster.send(
+                site.others().getFirst(), new Admin.DeclareLost(site.witness().id())));
         site.cluster.runFor(A_MOMENT);
 
         assertThat(site.errorOfTime()).isLessThan(Duration.ofSeconds(1));
@@ -156,13 +158,15 @@ class CutOffWitnessTest {
         }
 
         boolean hasSession() {
-            return cluster.result(cluster.newClient(others().getFirst()).get(SESSION)).isLive();
+            return cluster.result(cluster.newClient(others().getFirst()).get(SESSION))
+                    .isLive();
         }
 
         /** Only outside a probation does a write with a lifetime get a timestamp. */
         Duration errorOfTime() {
             TestNode first = others().getFirst();
-            long stamp = cluster.result(cluster.newClient(first).put(Key.of("probe"), new byte[1], Duration.ofMinutes(1)));
+            long stamp =
+                    cluster.result(cluster.newClient(first).put(Key.of("probe"), new byte[1], Duration.ofMinutes(1)));
             return Duration.ofNanos(stamp - first.machine.wallNanos()).abs();
         }
     }

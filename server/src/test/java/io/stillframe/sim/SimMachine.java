@@ -53,7 +53,8 @@ public final class SimMachine {
 
     public boolean isSynchronised() {
         return hasTimeService
-                && (timeServiceErrs || Math.abs(wallOffsetNanos) < Duration.ofSeconds(1).toNanos());
+                && (timeServiceErrs
+                        || Math.abs(wallOffsetNanos) < Duration.ofSeconds(1).toNanos());
     }
 
     public void stepWall(Duration step) {

@@ -130,8 +130,8 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, Naviga
                 .max()
                 .stream()
                 .anyMatch(time -> surveys()
-                        .anyMatch(survey -> survey.standing().measured()
-                                && survey.highest() - time > WallLead.LAG_MIN.toNanos()));
+                        .anyMatch(survey ->
+                                survey.standing().measured() && survey.highest() - time > WallLead.LAG_MIN.toNanos()));
     }
 
     /** Spread evenly over the zones, and in each over the ids, since nodes that were started together tend to fail together. */

@@ -47,6 +47,8 @@ class CrowdedKeysTest {
         Field field = Memtable.class.getDeclaredField("slots");
         field.setAccessible(true);
         AtomicLongArray slots = (AtomicLongArray) field.get(table);
-        return IntStream.range(0, slots.length()).filter(slot -> slots.get(slot) != 0).count();
+        return IntStream.range(0, slots.length())
+                .filter(slot -> slots.get(slot) != 0)
+                .count();
     }
 }

@@ -36,7 +36,9 @@ class ChangedIndexTest {
         keys.begin(0);
         random.longs(5_000).forEach(keys::add);
 
-        assertThat(random.longs(100_000).filter(hash -> (keys.view().holding(hash) & 1) != 0).count())
+        assertThat(random.longs(100_000)
+                        .filter(hash -> (keys.view().holding(hash) & 1) != 0)
+                        .count())
                 .isLessThan(1_500);
     }
 

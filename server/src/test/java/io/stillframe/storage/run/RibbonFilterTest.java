@@ -23,8 +23,7 @@ class RibbonFilterTest {
             hashes[keys / 2] = hashes[0];
             byte[] filter = filterOf(hashes, 1 + keys % RibbonFilter.COLUMNS);
 
-            assertThat(LongStream.of(hashes).allMatch(probeOf(filter)))
-                    .isTrue();
+            assertThat(LongStream.of(hashes).allMatch(probeOf(filter))).isTrue();
         }
     }
 
@@ -33,9 +32,7 @@ class RibbonFilterTest {
     void eachColumnHalvesItsMistakesAndCostsLittleMoreThanABitForEachKey(int columns) {
         byte[] filter = filterOf(random.longs(2048).toArray(), columns);
 
-        long mistakes = random.longs(PROBES)
-                .filter(probeOf(filter))
-                .count();
+        long mistakes = random.longs(PROBES).filter(probeOf(filter)).count();
 
         assertThat(mistakes).isLessThan((PROBES >> columns) * 5L / 4);
         assertThat(filter.length * 8.0 / 2048 / columns).isLessThan(1.13);
