@@ -1,6 +1,6 @@
 # Damage that nobody had read failed a standby's first load
 
-**Found by** a tester of standbys, and kept as a known issue.
+**Found** among the known issues of 0.8.0.
 
 **How it showed.** One bit of one incremental was wrong. The load failed and erased its rows, and the operator had to verify the whole collection before a new standby could start.
 

@@ -1,6 +1,6 @@
 # A power cut left a drill's decrypted replicas
 
-**Found by** the author of drills, who listed it as a known issue.
+**Found** among the known issues of 0.8.0, and shown with that release.
 
 **How it showed.** The folder of a drill stayed after the machine came back, until another drill ran in the same place. That could be weeks later, or never.
 

@@ -1,6 +1,6 @@
 # `status` was silent about a changed key
 
-**Found by** a review of security, and kept as a known issue.
+**Found** among the known issues of 0.8.0.
 
 **How it showed.** One admin ran `backup change-key`. The schedule went on with the new key, and the others had a key that opened no later backup. Only the audit log said so.
 

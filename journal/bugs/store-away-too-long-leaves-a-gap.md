@@ -1,6 +1,6 @@
 # A store that is away too long leaves a gap
 
-**Found by** a model's review of the promises. **It has no fix** but a new feature.
+**Found** among the assumptions of 0.8.0. **It has no fix** but a new feature.
 
 **How it shows.** The destination is away for longer than `history.max-hold`, or past the retention while a disk is nearly full. The moments in between can never be restored. `status` says so
 before and after, and the schedule goes on from a full. `ScheduleHoldTest.aGapThatMaxHoldOpensIsNamedBeforeAndAfterTheNextFull` shows the end of a hold.

@@ -1,6 +1,6 @@
 # `backup verify` named no gap for a repair's window
 
-**Found by** a tester, once, and then shown in the simulator.
+**Found** in one run, and then shown in the simulator.
 
 **How it showed.** Rounds ran on across a repair. `backup list` left the window out and a restore refused it, but `backup verify` printed no gap.
 

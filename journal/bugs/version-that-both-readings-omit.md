@@ -15,4 +15,4 @@ Only a further reading of the cluster, while it has that history, can tell. The 
 | Hash every version of each window a third time, by other code | It would work, and is a new kind of job, with a further scan of all changes. `--fingerprint` and drills are the third readings that exist, for live keys |
 | Once a proof finds a difference, refuse the moments that it spoils | The proof knows when it looked, not since when the key is wrong, and that can be a month. Noting it as lost writes would make the newest state unrestorable, for one key, until a full has been exported |
 
-**Why no earlier moment is mended.** By the time of the proof the cluster has collected that history, so nothing has the missing version's predecessors and successors to put in order.
+**Why no earlier moment is mended.** By the time of the proof the cluster has collected that history, so nothing says what the key was at each of those moments.
