@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param steward null if no schedule prunes here
  */
 public record RetentionRule(Keep keep, Past past, @Nullable Steward steward) {
-    /** @param newest the time of the last success */
+    /** For a schedule whose last success was at {@code newest}. */
     public Retention inCollection(long newest, long now) {
         return retention(newest, now, turn -> !isNew() && keptNoMoreThan(keep, turn));
     }

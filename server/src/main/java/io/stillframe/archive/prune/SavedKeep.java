@@ -2,8 +2,8 @@ package io.stillframe.archive.prune;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.stillframe.archive.format.Configuration;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SavedKeep(Keep inCollection, @Nullable Keep inCopy) {
     static Optional<SavedKeep> in(@Nullable Configuration saved, @Nullable String collectionId, @Nullable String uri) {
-        return Stream.ofNullable(saved)
-                .flatMap(configuration -> configuration.schedules().stream())
+        return Objects.requireNonNullElse(saved, Configuration.NONE).schedules().stream()
                 .filter(schedule ->
                         is(schedule.at("/location/id"), collectionId) || is(schedule.at("/location/uri"), uri))
                 .findFirst()
