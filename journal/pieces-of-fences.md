@@ -18,5 +18,8 @@ A replica that had joined those would differ from one of 0.8.0, and from one tha
 | Only an index | Lookups are quick, but states grow for ever, and are written whole at each change |
 | **Join lifted pieces and the cluster's fence at any time, and index all** | Chosen. No entry's effect depends on those bounds |
 
+That leaves the standing fence of a standby, which lasts for years, and to which each round after a merge adds a piece. So once the upgrade is final, the entry of a merge says that it joins standing pieces too.
+All replicas then do so at the same point of the log.
+
 The index is needed in any case. A job that fences 14,000 existing ranges has another start in each, so its pieces cannot be joined.
 Lists of up to eight are neither joined nor indexed, so usual states keep their bytes, and a key costs what it did.

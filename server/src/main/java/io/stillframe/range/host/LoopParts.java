@@ -1,6 +1,7 @@
 package io.stillframe.range.host;
 
 import io.stillframe.environment.Environment;
+import io.stillframe.environment.Feature;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Route;
 import io.stillframe.protocol.Span;
@@ -133,7 +134,7 @@ final class LoopParts implements Replica.Events {
         parcels = new Parcels(node, replicas, shared.store, liveness, flusher);
 
         EarlyProbes earlyProbes = new EarlyProbes(loop);
-        merges = new RangeMerges(node, messenger, clock);
+        merges = new RangeMerges(node, messenger, clock, () -> config.has(Feature.JOINED_FENCES));
         tombstones = new Tombstones(replicas, wal, writer, scheduler, flusher);
         TailReplay tails = new TailReplay(node, shared.store, shared.background, shared.damage);
         remnants = new Remnants(services, writer, tails, tombstones);

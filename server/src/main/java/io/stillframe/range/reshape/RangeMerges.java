@@ -13,6 +13,7 @@ import io.stillframe.range.replica.Waiter;
 import io.stillframe.range.state.LogCommand;
 import io.stillframe.range.state.MergeRole;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * Carries merges through. Whoever leads the left range asks the right one to freeze, and proposes the merge once every
@@ -29,8 +30,10 @@ public final class RangeMerges {
     private final LocalNode node;
     private final Messenger messenger;
     private final ClusterClock clock;
+    private final BooleanSupplier joinsFences;
 
-    public RangeMerges(LocalNode node, Messenger messenger, ClusterClock clock) {
+    public RangeMerges(LocalNode node, Messenger messenger, ClusterClock clock, BooleanSupplier joinsFences) {
+        this.joinsFences = joinsFences;
         this.node = node;
         this.messenger = messenger;
         this.clock = clock;
@@ -64,7 +67,7 @@ public final class RangeMerges {
         MergeRole wanted = new MergeRole.Left(frozen.rightId(), frozen.rightGeneration(), false);
         if (left.changer() != null && left.shape().merge().equals(wanted)) {
             clock.stampAbove(frozen.timestamp());
-            left.changes.propose(new LogCommand.Merge(frozen.rightId(), frozen.index()));
+            left.changes.propose(new LogCommand.Merge(frozen.rightId(), frozen.index(), joinsFences.getAsBoolean()));
         }
     }
 

@@ -265,7 +265,7 @@ final class EntryApplier {
             }
             case LogCommand.Split split -> split(split);
             case LogCommand.TakeRole(MergeRole role) -> takeRole(role);
-            case LogCommand.Merge _ -> merge(requireNonNull(task.absorbed()));
+            case LogCommand.Merge merge -> merge(requireNonNull(task.absorbed()), merge.joinsFences());
         }
         return done();
     }
@@ -492,7 +492,7 @@ final class EntryApplier {
         }
     }
 
-    private void merge(RangeState right) {
+    private void merge(RangeState right, boolean joinsFences) {
         RangeShape left = state.shape;
         check(
                 right.shape.isFrozen()
@@ -501,8 +501,9 @@ final class EntryApplier {
         check(timestamp > right.shape.sealedAt(right.applied), "a merge is stamped above the freeze");
         long generation = Math.max(left.generation(), right.shape.generation());
         Span span = left.span().withEnd(right.shape.span().end());
+        Fences both = left.fences().plus(right.shape.fences());
         state.shape = left.with(new MergeRole.None())
-                .with(left.fences().plus(right.shape.fences()))
+                .with(joinsFences ? FencePieces.withStandingJoined(both) : both)
                 .next(
                         left.id(),
                         generation,

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Joins the pieces into which splits have cut a fence. See {@code journal/pieces-of-fences.md}. */
 final class FencePieces {
@@ -26,12 +27,35 @@ final class FencePieces {
      * cost nothing to pass, and stay as they are.
      */
     static List<Fence> joined(List<Fence> pieces) {
-        if (pieces.size() <= FenceIndex.PASSED_MAX) {
-            return pieces;
+        return pieces.size() <= FenceIndex.PASSED_MAX ? pieces : joined(pieces, FencePieces::hasEffectiveBounds);
+    }
+
+    /**
+     * Only for an entry that every replica applies so. It also drops the standing pieces beneath which the same fence has stood for longer: each
+     * round of a standby adds one to a range that has merged.
+     */
+    static Fences withStandingJoined(Fences fences) {
+        List<Fence> pieces = joined(fences.all(), _ -> false);
+        FenceIndex index = new FenceIndex(pieces);
+        return new Fences(
+                pieces.stream().filter(piece -> !isNeedless(piece, index)).toList(), fences.unloaded());
+    }
+
+    private static boolean isNeedless(Fence piece, FenceIndex all) {
+        if (!hasEffectiveBounds(piece)) {
+            return false;
         }
+        List<Span> older = all.near(piece.span()).stream()
+                .filter(other -> other.job() == piece.job() && other.stands() && other.since() < piece.since())
+                .map(Fence::span)
+                .toList();
+        return union(older).stream().anyMatch(span -> span.contains(piece.span()));
+    }
+
+    private static List<Fence> joined(List<Fence> pieces, Predicate<Fence> staysApart) {
         Map<Period, List<Span>> spans = new HashMap<>();
         for (Fence piece : pieces) {
-            if (!hasEffectiveBounds(piece)) {
+            if (!staysApart.test(piece)) {
                 spans.computeIfAbsent(Period.of(piece), _ -> new ArrayList<>()).add(piece.span());
             }
         }
@@ -40,7 +64,7 @@ final class FencePieces {
             List<Span> alike = spans.remove(Period.of(piece));
             if (alike != null) {
                 union(alike).forEach(span -> result.add(new Fence(piece.job(), span, piece.since(), piece.until())));
-            } else if (hasEffectiveBounds(piece)) {
+            } else if (staysApart.test(piece)) {
                 result.add(piece);
             }
         }

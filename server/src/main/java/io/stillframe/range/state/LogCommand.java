@@ -215,8 +215,16 @@ public sealed interface LogCommand {
     /** Begins, gives up or ends the left range's part in a merge, or freezes or thaws the right range. */
     record TakeRole(MergeRole role) implements LogCommand {}
 
-    /** Takes in the right range, every replica of which knows that its freeze at this index is committed. */
-    record Merge(long rightId, long freezeIndex) implements LogCommand {}
+    /**
+     * Takes in the right range, every replica of which knows that its freeze at this index is committed.
+     *
+     * @param joinsFences whether it joins the pieces of standing fences too. Release 0.8.0 would ignore that
+     */
+    record Merge(long rightId, long freezeIndex, boolean joinsFences) implements LogCommand {
+        public Merge(long rightId, long freezeIndex) {
+            this(rightId, freezeIndex, false);
+        }
+    }
 
     /** The request must not be a read. */
     static Routed of(Request request) {

@@ -67,6 +67,7 @@ final class TaggedEntries {
     private static final int SPLIT_KEY = 2;
     private static final int PINNED = 3;
     private static final int FREEZE_INDEX = 4;
+    private static final int JOINS_FENCES = 5;
 
     private TaggedEntries() {}
 
@@ -101,8 +102,12 @@ final class TaggedEntries {
                                 .bytes(SPLIT_KEY, key.bytes())
                                 .flag(PINNED, pinned));
             case LogCommand.TakeRole(MergeRole role) -> encode(TAKE_ROLE, out -> TaggedStates.writeRole(out, role));
-            case LogCommand.Merge(long rightId, long freezeIndex) ->
-                encode(MERGE, out -> out.varint(RIGHT_ID, rightId).varint(FREEZE_INDEX, freezeIndex));
+            case LogCommand.Merge(long rightId, long freezeIndex, boolean joinsFences) ->
+                encode(
+                        MERGE,
+                        out -> out.varint(RIGHT_ID, rightId)
+                                .varint(FREEZE_INDEX, freezeIndex)
+                                .flag(JOINS_FENCES, joinsFences));
         };
     }
 
@@ -288,13 +293,15 @@ final class TaggedEntries {
     private static LogCommand readMerge(FieldReader in) {
         long rightId = 0;
         long freezeIndex = 0;
+        boolean joinsFences = false;
         while (in.next()) {
             switch (in.number()) {
                 case RIGHT_ID -> rightId = in.varint();
                 case FREEZE_INDEX -> freezeIndex = in.varint();
+                case JOINS_FENCES -> joinsFences = in.flag();
                 default -> in.skip();
             }
         }
-        return new LogCommand.Merge(rightId, freezeIndex);
+        return new LogCommand.Merge(rightId, freezeIndex, joinsFences);
     }
 }

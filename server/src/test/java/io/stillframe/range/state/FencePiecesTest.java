@@ -14,10 +14,12 @@ import io.stillframe.sim.SimProcess;
 import io.stillframe.sim.Simulator;
 import io.stillframe.storage.MemoryDisk;
 import io.stillframe.storage.Store;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FencePiecesTest {
@@ -69,6 +71,29 @@ class FencePiecesTest {
         for (long asOf : new long[] {Request.LATEST, 5, 15, 25, 35}) {
             assertThat(merged.refusalOf(key(50), asOf)).isEqualTo(whole.refusalOf(key(50), asOf));
         }
+    }
+
+    @Test
+    void aStandbysFenceDoesNotGrowWithItsMerges() {
+        RangeState left = RangeState.founded(new RangeDescriptor(2, 1, Span.ALL, List.of(1), List.of(), true));
+        ranges.found(List.of(left));
+        apply(left, new LogCommand.Fence(JOB, Span.ALL));
+        long raisedAt = timestamp;
+        List<RangeState> others = new ArrayList<>();
+        for (int i = 100; i > 0; i--) {
+            others.addFirst(apply(left, new LogCommand.Split(key(i), 2 + i, false), null));
+        }
+
+        int round = 0;
+        for (RangeState right : others) {
+            long token = FenceToken.ofRound(JOB, ++round);
+            Stream.of(left, right).forEach(state -> apply(state, new LogCommand.Fence(token, state.shape.span())));
+            apply(right, new LogCommand.TakeRole(new MergeRole.Frozen(2, left.shape.generation(), 0, 0)));
+            apply(left, new LogCommand.Merge(right.shape.id(), right.applied.index(), true), right);
+        }
+
+        assertThat(left.shape.fences().all())
+                .containsExactly(new Fence(FenceToken.ofRound(JOB, round), Span.ALL, raisedAt, STANDING));
     }
 
     @Test
@@ -128,8 +153,14 @@ class FencePiecesTest {
     }
 
     private void apply(RangeState state, LogCommand command) {
+        apply(state, command, null);
+    }
+
+    private RangeState apply(RangeState state, LogCommand command, RangeState absorbed) {
         Entry entry = new Entry(state.applied.index() + 1, 5, ++timestamp, command.kind(), command.encode());
-        ranges.apply(List.of(new ApplyTask(state, List.of(entry), null, null, Map.of())));
+        return ranges.apply(List.of(new ApplyTask(state, List.of(entry), absorbed, null, Map.of())))
+                .getFirst()
+                .born();
     }
 
     private static Span piece(int index, int count) {

@@ -61,7 +61,7 @@ public final class PositionalWriter {
             case LogCommand.Split(Key key, long rightId, boolean pinned) ->
                 out.writeByte(SPLIT).writeKey(key).writeVarint(rightId).writeBoolean(pinned);
             case LogCommand.TakeRole(MergeRole role) -> PositionalStates.writeRole(out.writeByte(TAKE_ROLE), role);
-            case LogCommand.Merge(long rightId, long freezeIndex) ->
+            case LogCommand.Merge(long rightId, long freezeIndex, boolean _) ->
                 out.writeByte(MERGE).writeVarint(rightId).writeVarint(freezeIndex);
         }
         return out.toBytes();
