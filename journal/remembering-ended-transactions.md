@@ -71,7 +71,7 @@ Three of 0.8.0's rounds ran on a busier machine. Against its quiet three alone, 
 
 ## Tests
 
-`CutTransactionTest`, `CutBySuccessionTest` and `TrailsTest`. In the `redis` scenario, `LibraryUser` sends a watched transaction again up to 6 s after its reply.
+`CutTransactionTest`, `CutBySuccessionTest` and `TrailsTest`. In the `redis` scenario, `LibraryUser` sends a watched transaction again up to 6 s after its reply. When other nodes were taken to have no print, at least six of 120 seeds failed for that.
 
 The real Lettuce, ioredis, node-redis, GLIDE, Jedis and redis-py ran watched counters and transfers for 40 s on three nodes. A balancer lost the replies to one `EXEC` in 50, and broke that connection 2.5 s later.
 
