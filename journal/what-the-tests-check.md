@@ -13,10 +13,10 @@ which test stands behind each [guarantee](../docs/guarantees.md). [Simulation](.
 | `feed` | `cluster` seeds with two consumers of change feeds, which ask any node and lose some pages | The same, and each feed gives exactly the versions that the replicas applied: once, in order for each key, and none after its time was resolved. It catches up within two minutes, beyond what `export.rate` takes. `TOOOLD` comes only beyond the retention, or to a start that cannot be read either |
 | `redis`, `large`, `upgrade`, `bank`, `expiry` | `cluster` seeds that always have Redis users, 4 MiB values, a rolling upgrade, a bank or keys that expire | The same as `cluster` |
 | `failover` | `cluster` seeds with a bank, whose nodes also revoke their promises to peers that are well | The same as `cluster` |
-| `switchover` | Two clusters that switch over and back, while the command, a node, a cluster or a link fails at some step | Each acknowledged write is there once and in order, and no refused one; no read is stale; without faults no request fails; the collection restores the live keys |
+| `switchover` | Two clusters that switch over and back, while the command, a node, a cluster or a link fails at some step | Each acknowledged write is there once and in order, and no refused one; no read is stale; the closed cluster answers no read or write of any time; without faults no request fails; the collection restores the live keys |
 | `recovery` | The same nodes and faults, as a standby of a modelled source that leaves gaps and prunes; then with a prefix rolled back | Nobody reads a standby; it opens with exactly the state at the time that it reports; `--replace` shows the old keys or the new, and leaves the old if it is cancelled |
 | `online` | The clients and faults of `cluster`, from the first moment of an online restore whose files are out of reach or gone for a while. It takes its backups over meanwhile | The same as `cluster`, as if every row had been there from the birth. The job completes and counts each row once, and every backup restores exactly |
-| `rejoin` | Two clusters with faults of their own fail over to each other, each time beside a source that runs on. Rejoins are cut off, repeated and cancelled | The source stops within a minute, and not again once it has been opened. It saves exactly the versions that its replicas applied after the fork, and is promoted with its successor's keys |
+| `rejoin` | Two clusters with faults of their own fail over to each other, each time beside a source that runs on. Rejoins are cut off, repeated and cancelled | The source stops within a minute, and not again once it has been opened. Closed, it answers nobody. It saves exactly the versions that its replicas applied after the fork, and is promoted with its successor's keys |
 | `continuous` | The same nodes, clients and faults under continuous backup, with `--replace`, changes of key and nearly full disks. `backup delete` strikes between the cluster's calls to the collection | At each change of the manifests, every listed backup can be restored, exactly, and holds no half of a replacement. No plain file follows a key. Only a deletion leaves a gap |
 | `borrow` | Up to six clusters with differing clocks, which die in turn and may rejoin. Each successor takes the collection over at the lowest `export.rate`, and then meets deletions, pins, changes of key, outages and power cuts. A copy and one more standby follow | New writes are saved within 10 s. Every listed moment restores exactly, and the newest without naming a cluster. In the end a real full is there, and the former owners' backups are pruned, unless they have writes that were dropped |
 | `collection` | Two clusters with short retentions and one collection: backups, schedules that are altered, take-overs, changes of key, pauses, cancels, deletions and merges, through outages, lost answers, power cuts, and workers that freeze or die | Every listed moment restores exactly. Only a deletion takes one that is within `--keep`. Every job ends, and a schedule leaves no gap. Nothing is pruned for an unproved merge. A key that is taken out of an incremental comes back, and no merge is proved without it |

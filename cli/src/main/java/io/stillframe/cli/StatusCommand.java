@@ -25,10 +25,11 @@ final class StatusCommand extends ClusterAction {
     private List<String> notes(Admin.Status status) {
         List<String> notes = new ArrayList<>();
         try {
-            if (status.role() == null) {
+            Admin.RoleInfo role = status.role();
+            if (role != null && role.note() != null) {
+                notes.add(role.note());
+            } else {
                 notes.addAll(standbys());
-            } else if (status.role().note() != null) {
-                notes.add(status.role().note());
             }
             if (status.backupLagSeconds() != null || !status.protections().isEmpty()) {
                 notes.addAll(borrowedFulls());
@@ -39,7 +40,7 @@ final class StatusCommand extends ClusterAction {
         }
     }
 
-    /** For a metadata leader of 0.8.0 or earlier. */
+    /** One that follows only a prefix changes no role, and a metadata leader of 0.8.0 names none. */
     private List<String> standbys() {
         return cluster().callBriefly(new JobCalls.ListJobs()).jobs().stream()
                 .filter(job -> job.lagSeconds() != null && !job.state().isFinal())

@@ -267,6 +267,7 @@ public final class ClusterFence {
     /** Behind the gate a cluster stays shut anyway. A job that is refused before its first round leaves the keys as they were. */
     private boolean isErasedBy(Job restore) {
         boolean isAwaited = earlierClients.mayBeSentHere()
+                && restore.order().restoresAllKeys()
                 && restore.order().mode() == RestoreMode.FOLLOW
                 && restore.plan() instanceof RestorePlan
                 && restore.following().rounds() > 0
@@ -526,7 +527,7 @@ public final class ClusterFence {
         boolean isPlain = role.kind().takesClients() || role.needsOperator();
         return new Admin.RoleInfo(
                 role.kind().toString(),
-                isPlain ? null : "I" + role.explanation().substring(1) + ".",
+                isPlain ? null : "The cluster" + role.explanation().substring("it".length()) + ".",
                 lagSeconds);
     }
 
