@@ -348,6 +348,9 @@ final class Dispatcher {
                 operation.trustedNanos = loop.nanoTime();
                 return;
             }
+            if (operation.awaitLastWord()) {
+                return;
+            }
             operation.abandonAttempt();
         }
         if (pause.keeps(operation)) {

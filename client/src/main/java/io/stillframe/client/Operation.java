@@ -33,6 +33,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
     private static final long OVERDUE_ON_BUSY_NODE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final long PAUSE_MILLIS_MAX = 100;
+    private static final Duration LAST_WORD = Duration.ofMillis(10);
 
     /** Roughly what an operation costs in memory beyond its keys and values. */
     private static final int OVERHEAD_BYTES = 512;
@@ -88,6 +89,7 @@ abstract class Operation<T> implements RpcConnection.Listener {
     private @Nullable NodeWindow sentThrough;
     private int sentTo;
     private long attemptId;
+    private long lastWordFor = RpcConnection.NOT_SENT;
     private int retries;
     private boolean unsettled;
     private boolean finished;
@@ -280,6 +282,19 @@ abstract class Operation<T> implements RpcConnection.Listener {
 
     final boolean hasAskedForTime(RpcConnection connection) {
         return connection == askedForTime;
+    }
+
+    /**
+     * Gives a former leader a moment to turn the write away, once. An attempt that is abandoned may have been
+     * applied, and a next leader that refuses all writes cannot settle that.
+     */
+    final boolean awaitLastWord() {
+        if (!mayWrite() || lastWordFor == attemptId) {
+            return false;
+        }
+        lastWordFor = attemptId;
+        dispatcher.loop.schedule(LAST_WORD, this::wake);
+        return true;
     }
 
     /** Stops waiting for the attempt in flight, if there is one. */

@@ -145,6 +145,11 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
         boolean asked = hasAskedForTime(connection);
         long doubtNanos = connection.clockDoubtNanos();
         if (issuedAt == NOT_ISSUED) {
+            // A node may hold it again for as long as before. At the timeout that would turn a sure refusal into UNKNOWN.
+            if (lane != null && lifeNanos() <= Math.min(2 * OVERDUE_NANOS, lastShareNanos())) {
+                giveUp("the write ran out of time");
+                return false;
+            }
             if (asked || doubtNanos <= lifeNanos() / MARGIN_ONE_IN) {
                 return true;
             }
@@ -170,6 +175,10 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
     private long lifeNanos() {
         long usedNanos = Math.max(dispatcher.loop.nanoTime() - startNanos, goneNanos.getAsLong());
         return Math.clamp(dispatcher.timeout.toNanos() - usedNanos, 0, Limits.RETRY_WINDOW_NANOS);
+    }
+
+    private long lastShareNanos() {
+        return 2 * (Math.min(dispatcher.timeout.toNanos(), Limits.RETRY_WINDOW_NANOS) / MARGIN_ONE_IN);
     }
 
     /** The keys for which it may have waited. */
@@ -387,11 +396,7 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
             }
             case OUT_OF_TIME -> {
                 // One more attempt would still be unanswered at the timeout, and leave the outcome unknown.
-                if (isUnsettled()
-                        || lifeNanos()
-                                <= 2
-                                        * (Math.min(dispatcher.timeout.toNanos(), Limits.RETRY_WINDOW_NANOS)
-                                                / MARGIN_ONE_IN)) {
+                if (isUnsettled() || lifeNanos() <= lastShareNanos()) {
                     giveUp("the write ran out of time");
                 } else {
                     retry();

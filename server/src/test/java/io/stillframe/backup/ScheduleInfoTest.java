@@ -16,7 +16,7 @@ class ScheduleInfoTest {
 
     private static ScheduleInfo withKeyIn(String place) {
         String json = """
-                {"schedule": 1, "uri": "/backups", "full": "@daily", "options": {"full": "@daily", "key_file": "%s"}}""";
-        return Json.fromBytes(json.formatted(place).getBytes(UTF_8), ScheduleInfo.class);
+                {"schedule": 1, "uri": "/backups", "full": "@daily", "options": {"full": "@daily", "key_file": "%s"}}""".formatted(place);
+        return Json.fromBytes(json.getBytes(UTF_8), ScheduleInfo.class);
     }
 }
