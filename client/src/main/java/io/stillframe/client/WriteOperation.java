@@ -145,7 +145,8 @@ final class WriteOperation<T> extends Operation<T> implements Supplier<List<Key>
         boolean asked = hasAskedForTime(connection);
         long doubtNanos = connection.clockDoubtNanos();
         if (issuedAt == NOT_ISSUED) {
-            // A node may hold it again for as long as before. At the timeout that would turn a sure refusal into UNKNOWN.
+            // A node may hold it again for as long as before. At the timeout that would turn a sure refusal into
+            // UNKNOWN.
             if (lane != null && lifeNanos() <= Math.min(2 * OVERDUE_NANOS, lastShareNanos())) {
                 giveUp("the write ran out of time");
                 return false;
