@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class StagedCopyTest {
     private static final long RANGE = 2;
 
-    private enum Missed {
+    enum Missed {
         WRITES,
         SPLIT,
         MERGE
