@@ -278,9 +278,11 @@ public final class RepairDesk {
                     } else {
                         planner.requireSources(supply, presumed);
                     }
+                    List<Rebuild> rows = planner.preview(loss, supply, presumed);
+                    notes.addAll(Rebuild.gapsIn(rows));
                     return new RepairReport(
                             request.lost(),
-                            Rebuild.report(planner.preview(loss, supply, presumed)),
+                            Rebuild.report(rows),
                             List.of(),
                             List.of(),
                             notes,

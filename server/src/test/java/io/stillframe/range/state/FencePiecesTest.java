@@ -99,7 +99,7 @@ class FencePiecesTest {
     @Test
     void aKeyIsReadableAfterVeryManyPeriodsInARow() {
         Fences fences = new Fences(IntStream.range(0, PIECES)
-                .mapToObj(i -> new Fence(i + 1, Span.ALL, PIECES - i, PIECES - i + 1))
+                .mapToObj(i -> new Fence(i + 1L, Span.ALL, PIECES - i, PIECES - i + 1L))
                 .toList());
 
         assertThat(fences.nextReadable(key(0), 1)).isEqualTo(PIECES + 1);
@@ -110,12 +110,12 @@ class FencePiecesTest {
         Random random = new Random(1);
         for (int round = 0; round < 200; round++) {
             List<Fence> pieces = IntStream.range(0, random.nextInt(60))
-                    .mapToObj(_ -> new Fence(1 + random.nextInt(2), someSpan(random), 1 + random.nextInt(3), 3))
+                    .mapToObj(_ -> new Fence(random.nextLong(1, 3), someSpan(random), random.nextLong(1, 4), 3))
                     .toList();
             Fences fences = new Fences(pieces);
             for (int i = 0; i < 100; i++) {
                 Span span = someSpan(random);
-                long asOf = 1 + random.nextInt(3);
+                long asOf = random.nextLong(1, 4);
                 List<Span> hidden = pieces.stream()
                         .filter(piece -> piece.hides(asOf, Request.NO_JOB))
                         .map(Fence::span)
