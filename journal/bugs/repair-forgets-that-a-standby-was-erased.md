@@ -23,3 +23,5 @@ Taking every undoing for an erasure would have shut [a cluster that has all its 
 **Tests.** `ErasedSourceInRepairTest`.
 
 **Cost.** That `reopen` needs every range to answer, and is refused on a cluster that never had keys too. `status` still advises it.
+
+**Later.** That look passed an erasure that was cut off halfway. [The reconciler](../reconciling-a-refounded-group.md) has replaced it, and `status` now shows the erasure.
