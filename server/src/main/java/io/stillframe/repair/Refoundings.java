@@ -6,6 +6,7 @@ import io.stillframe.backup.api.RepairCalls.CutRestore;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.jobs.Reconciler;
 import io.stillframe.backup.jobs.Signs;
+import io.stillframe.backup.jobs.ledger.ClusterFence;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.restore.Fence;
 import io.stillframe.backup.restore.SpanWalk;
@@ -144,9 +145,11 @@ final class Refoundings {
                 diagnosis.fences(),
                 forgottenWith(lost).toList());
         Location named = request.from() == null ? null : Location.parse(request.from(), request.keyFile());
-        List<FenceSeen> outlived = reconciler().conclude(signs, diagnosis.fences(), named);
-        // A cluster that must stay shut is closed first.
-        return schedules.jobs().ledger().clusterFence().settled().thenCompose(_ -> liftFences(lost, outlived));
+        ClusterFence fence = schedules.jobs().ledger().clusterFence();
+        // A cluster that must stay shut is closed before any other fence is lifted.
+        return reconciler()
+                .conclude(signs, diagnosis.fences(), named)
+                .thenCompose(outlived -> fence.settled().thenCompose(_ -> liftFences(lost, outlived)));
     }
 
     private Reconciler reconciler() {

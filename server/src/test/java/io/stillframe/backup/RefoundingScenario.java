@@ -250,6 +250,7 @@ public final class RefoundingScenario {
             subject.hurry(unfinishedRestoresOf(subject).getFirst());
             isLoading = false;
             succeed(subject);
+            subject.completed(subject.startFull());
             rejoin(other);
             return;
         }

@@ -17,6 +17,7 @@ import io.stillframe.backup.jobs.state.Phase;
 import io.stillframe.backup.jobs.state.RestorePlan;
 import io.stillframe.backup.jobs.state.Term;
 import io.stillframe.backup.work.Location;
+import io.stillframe.backup.work.Trouble;
 import io.stillframe.environment.Feature;
 import io.stillframe.history.Birth;
 import io.stillframe.history.Branch;
@@ -29,6 +30,8 @@ import io.stillframe.protocol.StillframeException;
 import io.stillframe.range.RepairPort.FenceSeen;
 import io.stillframe.range.RepairPort.RoleSeen;
 import io.stillframe.range.state.FenceToken;
+import io.stillframe.runtime.Futures;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +49,8 @@ import org.jspecify.annotations.Nullable;
 public final class Reconciler {
     /** The table with a row for each time that the group was refounded. */
     public static final String REFOUNDINGS = "refoundings.1";
+
+    private static final Duration COLLECTION_PATIENCE = Duration.ofSeconds(3);
 
     /** The part of such a row that matters here. The repairs' own part of the leader drops it, in a later commit than this class makes. */
     record Refounded(@Nullable Signs signs) {}
@@ -113,26 +118,25 @@ public final class Reconciler {
      *
      * @param named the collection that the operator has given
      */
-    public List<FenceSeen> conclude(Signs signs, List<FenceSeen> fences, @Nullable Location named) {
+    public CompletableFuture<List<FenceSeen>> conclude(Signs signs, List<FenceSeen> fences, @Nullable Location named) {
         reconcile(signs, false, null);
         Birth birth = forks.birth().orElse(null);
         if (birth == null) {
-            return List.of();
+            return CompletableFuture.completedFuture(List.of());
         }
         Job bearer = store.find(forks.jobOfBirth());
         boolean wasOnline = bearer == null
                 ? signs.of(forks.jobOfBirth()).isEmpty()
                 : bearer.order().mode() == RestoreMode.ONLINE;
-        if (wasOnline) {
-            matchOnlineRestore(
-                    signs.ranges().awaitsRows(),
-                    birth,
-                    named == null && bearer != null ? bearer.order().collection() : named);
-        }
+        Location collection = named == null && bearer != null ? bearer.order().collection() : named;
         boolean hasOpened = !wasOnline && (bearer == null || bearer.hasEnded());
-        return fences.stream()
+        List<FenceSeen> outlived = fences.stream()
                 .filter(fence -> fence.stands() && (fence.token() == FenceToken.GATE ? hasOpened : isOver(fence)))
                 .toList();
+        return (wasOnline
+                        ? matchOnlineRestore(signs.ranges().awaitsRows(), birth, collection)
+                        : CompletableFuture.allOf())
+                .thenApply(_ -> outlived);
     }
 
     private boolean isOver(FenceSeen fence) {
@@ -238,15 +242,15 @@ public final class Reconciler {
     }
 
     /** The ranges say whether keys have yet to be loaded, and not the job's row. */
-    private void matchOnlineRestore(boolean awaitsRows, Birth birth, @Nullable Location collection) {
+    private CompletableFuture<?> matchOnlineRestore(boolean awaitsRows, Birth birth, @Nullable Location collection) {
         Job running = store.unfinished().stream()
                 .filter(job -> job.order().restoresAllKeys())
                 .findFirst()
                 .orElse(null);
         if (running != null && running.isServing() && running.phase() == Phase.WORKING && !awaitsRows) {
-            coordinator.save(
-                    running.with(RefoundedJobs.completedAt(term.time())).in(Phase.FINISHING));
-        } else if (running == null && awaitsRows) {
+            return endUnlessItCanCount(running, birth);
+        }
+        if (running == null && awaitsRows) {
             if (collection == null) {
                 throw new StillframeException(
                         ErrorCode.ERR,
@@ -267,5 +271,30 @@ public final class Reconciler {
                     null);
             coordinator.create(order, term.leader().changes());
         }
+        return CompletableFuture.allOf();
+    }
+
+    /**
+     * A job with nothing left to load only counts the rows in its backups. It is spared that if they are gone, or if a full of this
+     * cluster's own shows that it had ended.
+     */
+    private CompletableFuture<?> endUnlessItCanCount(Job online, Birth birth) {
+        String own = term.cluster().clusterId();
+        CompletableFuture<Boolean> hadEnded = term.archives()
+                .call(online.order().collection(), archive -> {
+                    archive.chain(online.chain(), online.asOf());
+                    return archive.list().stream()
+                            .anyMatch(backup -> backup.clusterId().equals(own)
+                                    && backup.startsChain()
+                                    && backup.asOf() > birth.at());
+                });
+        return Futures.withTimeout(term.cluster().loop(), hadEnded, COLLECTION_PATIENCE, "reading the collection")
+                .exceptionally(failure -> Trouble.of(failure).fatal())
+                .thenAccept(isOver -> {
+                    if (isOver && online.equals(store.find(online.id()))) {
+                        coordinator.save(online.with(RefoundedJobs.completedAt(term.time()))
+                                .in(Phase.FINISHING));
+                    }
+                });
     }
 }
