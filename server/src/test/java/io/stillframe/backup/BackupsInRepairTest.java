@@ -149,7 +149,7 @@ class BackupsInRepairTest extends RepairFixture {
         JobInfo following = standby.untilWaitingFor(standby.startStandby(), "next backup");
         pass(3);
         node(3).cutPower();
-        machine(3).setWallError(Duration.ofSeconds(-60));
+        machine(3).setWallError(Duration.ofMinutes(-1));
         pass(120);
         cluster.write(List.of(key(0)), 33);
         JobInfo withLostWrite = cluster.completed(cluster.startIncremental());
