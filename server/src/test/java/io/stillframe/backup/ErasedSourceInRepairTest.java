@@ -101,7 +101,28 @@ class ErasedSourceInRepairTest extends RepairFixture {
         assertCannotBeReopened();
     }
 
+    @Test
+    void butItCanIfTheRejoinWasUndoneBeforeItMadeAStandby() {
+        JobInfo job = beginRejoin(LastSeen.NO_JOB);
+        cluster.call(new JobCalls.CancelJob(job.job()));
+        cluster.set("restore.rate", "1GiB");
+        cluster.ended(job);
+        loseTheRestOfTheGroup();
+
+        cluster.call(new RecoveryCalls.Reopen());
+
+        assertThat(cluster.contents()).isEqualTo(cluster.acknowledged.contentsAt(Long.MAX_VALUE));
+    }
+
     private long rejoin(LastSeen seen) {
+        JobInfo job = beginRejoin(seen);
+        cutTheSurvivorIf(seen == LastSeen.WORKING);
+        cluster.untilWaitingFor(job, "next backup");
+        cutTheSurvivorIf(seen == LastSeen.FOLLOWING);
+        return job.job();
+    }
+
+    private JobInfo beginRejoin(LastSeen seen) {
         cluster.completed(cluster.startFull());
         FailoverFixture.promote(next, next.startStandby());
         // Beyond its retention the job compares every key, which lasts long enough to be seen.
@@ -115,11 +136,7 @@ class ErasedSourceInRepairTest extends RepairFixture {
         RejoinCalls.Rejoining begun = new RejoinCommand(simulator, cluster::call).begin(URI, null);
         cutTheSurvivorIf(seen == LastSeen.FENCING);
         JobInfo job = FailoverFixture.confirm(cluster, begun);
-        cluster.until(job, shown -> shown.progress() > 0 && shown.progress() < 1);
-        cutTheSurvivorIf(seen == LastSeen.WORKING);
-        cluster.untilWaitingFor(job, "next backup");
-        cutTheSurvivorIf(seen == LastSeen.FOLLOWING);
-        return job.job();
+        return cluster.until(job, shown -> shown.progress() > 0 && shown.progress() < 1);
     }
 
     private void cutTheSurvivorIf(boolean now) {
