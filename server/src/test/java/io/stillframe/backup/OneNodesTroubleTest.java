@@ -278,7 +278,7 @@ class OneNodesTroubleTest extends ClusterFixture {
 
         assertThat(cluster.show(job)).matches(shown -> shown.state() == JobState.COMPLETE);
         assertExact(cluster.show(job));
-        assertThat(destination.list(Layout.IDENTITY)).hasSize(1);
+        assertThat(destination.list(Layout.IDENTITY)).containsExactlyInAnyOrder("0000000001", "reached");
     }
 
     @Test

@@ -37,6 +37,7 @@ class FirstComparisonTest {
             cluster.awaitServing();
             cluster.set("replication.check-rate", "16KiB");
             cluster.call(new Admin.SplitRanges(KEYS));
+            saved.awaitWriters();
             KEYS.forEach(key -> cluster.put(key.toString(), "right"));
             cluster.runFor(Duration.ofSeconds(10));
         }

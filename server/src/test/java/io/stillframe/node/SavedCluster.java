@@ -137,6 +137,13 @@ final class SavedCluster implements AutoCloseable {
         return "round/" + round;
     }
 
+    /** The simulated clocks begin minutes before a fixture's last write. Its time can then take as long to settle as a write waits. */
+    void awaitWriters() {
+        cluster.eventually(
+                "a leaseholder that may stamp writes",
+                () -> !cluster.clocksOfWriters().isEmpty());
+    }
+
     /** Restarts the node as after damage in its log. */
     void setAside(int number) throws IOException {
         TestNode node = cluster.nodes.get(number - 1);

@@ -53,6 +53,7 @@ class SavedClusterTest {
             cluster.awaitServing();
 
             assertSameMetadata();
+            saved.awaitWriters();
             assertSameKeysOnEveryNode(
                     restored ? List.of(SavedCluster.RESTORED_AND_FLUSHED, SavedCluster.RESTORED_LAST) : List.of());
             assertPausedJobGoesOn(pausedJob);

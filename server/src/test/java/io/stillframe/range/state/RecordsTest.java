@@ -197,6 +197,10 @@ class RecordsTest {
                 Lifetime lifetime = (Lifetime) construct(kind);
                 yield positional || lifetime.isUnlimited() ? Lifetime.UNLIMITED : lifetime;
             }
+            case "Merge" -> {
+                LogCommand.Merge merge = (LogCommand.Merge) construct(kind);
+                yield new LogCommand.Merge(merge.rightId(), merge.freezeIndex(), merge.joinsFences() && !positional);
+            }
             case "Write" -> {
                 Write write = (Write) construct(kind);
                 yield positional
