@@ -66,7 +66,8 @@ class ChoiceOfNodeTest {
     /** As at a node that loses large packets, which the metadata leader's answer never reaches. */
     @Test
     void aListIsAskedOfAnotherNodeIfTheFirstNeverGivesIt() {
-        CompletableFuture<Admin.Description> serving = completedFuture(new Admin.Description(1, "c", true, "", null, false));
+        CompletableFuture<Admin.Description> serving =
+                completedFuture(new Admin.Description(1, "c", true, "", null, false));
         CompletableFuture<Void> askedTheUnfit = new CompletableFuture<>();
         CompletableFuture<Admin.RangeList> lost = new CompletableFuture<>();
         Admin.RangeList list = new Admin.RangeList(List.of(), null);
@@ -79,8 +80,8 @@ class ChoiceOfNodeTest {
         sound.onCall(Admin.ListRanges.class, Role.READ, _ -> completedFuture(list));
 
         try (Remote remote = new Remote(addresses, null)) {
-            CompletableFuture<Admin.RangeList> answer =
-                    CompletableFuture.supplyAsync(() -> remote.call(new Admin.ListRanges()), Thread::startVirtualThread);
+            CompletableFuture<Admin.RangeList> answer = CompletableFuture.supplyAsync(
+                    () -> remote.call(new Admin.ListRanges()), Thread::startVirtualThread);
             assertThat(askedTheUnfit).succeedsWithin(Duration.ofMinutes(1));
 
             KnownIssue.expectedToFail("Incomplete", () -> assertThat(answer).succeedsWithin(Duration.ofSeconds(15)));

@@ -59,6 +59,9 @@ class KeyReadOnceTest {
 
     private static Launcher.Outcome withKeyInAPipe(String words) {
         return cli.of(Path.of("/bin/sh"))
-                .run("-c", "cat key | \"$0\" " + words + " --key-file /dev/stdin", Launcher.CHECKOUT.resolve("bin/stillframe"));
+                .run(
+                        "-c",
+                        "cat key | \"$0\" " + words + " --key-file /dev/stdin",
+                        Launcher.CHECKOUT.resolve("bin/stillframe"));
     }
 }

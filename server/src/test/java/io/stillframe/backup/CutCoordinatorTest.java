@@ -36,8 +36,12 @@ class CutCoordinatorTest {
                 },
                 list -> list.ranges().getFirst().replicas().containsAll(voters));
         for (TestNode node : unreached) {
-            simulator.network().block(coordinator.process().machine(), node.process().machine());
-            simulator.network().block(node.process().machine(), coordinator.process().machine());
+            simulator
+                    .network()
+                    .block(coordinator.process().machine(), node.process().machine());
+            simulator
+                    .network()
+                    .block(node.process().machine(), coordinator.process().machine());
         }
         simulator.runFor(Duration.ofSeconds(10));
         cluster.load(100, 100);
@@ -48,7 +52,9 @@ class CutCoordinatorTest {
         JobInfo shown = cluster.show(full);
         KnownIssue.expectedToFail(
                 "what the full waits for",
-                () -> assertThat(shown.waitingFor()).as("what the full waits for").isNull());
+                () -> assertThat(shown.waitingFor())
+                        .as("what the full waits for")
+                        .isNull());
         simulator.network().heal();
         cluster.completed(full);
     }

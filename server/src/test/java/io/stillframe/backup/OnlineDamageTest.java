@@ -99,7 +99,8 @@ class OnlineDamageTest extends OnlineFixture {
         }
 
         String reason = "rows that the scan gave";
-        KnownIssue.expectedToFail(reason, () -> assertThat(rows.size()).as(reason).isEqualTo(10));
+        KnownIssue.expectedToFail(
+                reason, () -> assertThat(rows.size()).as(reason).isEqualTo(10));
     }
 
     @Test

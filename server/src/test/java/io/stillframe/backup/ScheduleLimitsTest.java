@@ -34,7 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The known issues of schedules and their copies. Options are JSON, with ' for ". */
 class ScheduleLimitsTest {
     private static final String FAR = "/far";
-    private static final String COPIED = "'full': '0 0 29 2 *', 'continuous': true, 'policy': {'copy': {'uri': '/far'}}";
+    private static final String COPIED =
+            "'full': '0 0 29 2 *', 'continuous': true, 'policy': {'copy': {'uri': '/far'}}";
 
     private final Simulator simulator = new Simulator(Long.getLong("sim.seed", 1));
     private final MemoryDestination near = new MemoryDestination();
@@ -73,7 +74,8 @@ class ScheduleLimitsTest {
         // A simulated task takes no time, so the slow call runs the rest of the world.
         near.beforeEachCall((operation, name) -> {
             if (operation != Operation.READ && isHoldOfMerge(name) && !cancelled.getAndSet(true)) {
-                cluster.call(new JobCalls.CancelJob(jobs(JobKind.MERGE).getFirst().job()));
+                cluster.call(
+                        new JobCalls.CancelJob(jobs(JobKind.MERGE).getFirst().job()));
                 cluster.call(new ScheduleCalls.AlterSchedule(1, parse("'full': '0 0 29 2 *'")));
             }
         });
@@ -120,15 +122,18 @@ class ScheduleLimitsTest {
             cluster.call(new JobCalls.PauseJob(restore.job()));
         }
         create("'full': '0 * * * * *', 'fingerprint': true");
-        cluster.until(JobCalls.ListJobs::new, _ -> jobs(JobKind.FULL).stream()
-                        .filter(full -> full.state() == JobState.COMPLETE)
-                        .count()
-                == 2);
+        cluster.until(
+                JobCalls.ListJobs::new,
+                _ -> jobs(JobKind.FULL).stream()
+                                .filter(full -> full.state() == JobState.COMPLETE)
+                                .count()
+                        == 2);
         writeFor(10);
 
         List<JobInfo> fingerprints = jobs(JobKind.FINGERPRINT);
         String reason = "jobs for fingerprints";
-        KnownIssue.expectedToFail(reason, () -> assertThat(fingerprints).as(reason).isNotEmpty());
+        KnownIssue.expectedToFail(
+                reason, () -> assertThat(fingerprints).as(reason).isNotEmpty());
     }
 
     private static boolean isHoldOfMerge(String name) {

@@ -15,7 +15,8 @@ class KeyAgentTest {
         // The agent ends with the folder. The JDK closes the pipe of a process that ends before anybody reads it, so
         // the command waits for the reader first.
         String agent = "while [ -d '" + folder + "' ]; do sleep 1; done 2>/dev/null &";
-        KeyCommand command = new KeyCommand("echo " + "a".repeat(64) + "; " + agent + " sleep 4", Duration.ofSeconds(8));
+        KeyCommand command =
+                new KeyCommand("echo " + "a".repeat(64) + "; " + agent + " sleep 4", Duration.ofSeconds(8));
 
         KnownIssue.expectedToFail(
                 "it did not end within",
