@@ -39,6 +39,8 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Loaded keys open before they are backed up](keys-open-before-their-backup.md) | Which of three promises gives way after a large load |
 | [Backup keys from a command](key-commands.md) | Naming a key by its id, so that no command travels |
 | [A second copy of a collection](second-copy.md) | Whose a copy is, why it is read back, and in which order it is made |
+| [One rule of retention](one-rule-of-retention.md) | What a schedule, its copy and `backup copy` keep |
+| [One way to delete](one-way-to-delete.md) | Deletions beside pauses, new holds and copies |
 
 ## Restores and recovery
 
@@ -66,6 +68,11 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Branches of history, and tags in timestamps](ledger-of-history.md) | Telling another history's timestamps, and the one owner of breaks |
 | [Remnants: keys outlive the replica that had them](remnants.md) | When a node may erase keys |
 | [Drills](drills.md) | A real restore into throw-away nodes, compared and timed |
+| [One rule of inheritance](inheritance.md) | Settings, schedules and users across a change of roles, and the end of a switchover |
+| [One role](one-role.md) | Who says whether a cluster serves, and which history a client uses |
+| [Joining the pieces of fences](pieces-of-fences.md) | What can be joined beside replicas of an earlier release |
+| [Reconciling a refounded metadata group](reconciling-a-refounded-group.md) | What a repair of the metadata group must not forget |
+| [A survivor that no incremental joins to the backups](survivor-beside-a-full.md) | Keeping a survivor across a gap in the backups |
 
 ## Replication and time
 
@@ -178,6 +185,7 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Sealed outcomes on the serving path](sealed-outcomes.md) | What replaced the five meanings of one answer, and where errors' words are read |
 | [Transactions that a reconnecting library cuts](cut-transactions.md) | Refusing what a Redis library sends after it reconnects |
 | [Revoked certificates](revoked-certificates.md) | Why an overdue list stops nothing |
+| [Remembering Redis transactions that have ended](remembering-ended-transactions.md) | Knowing a resent Redis transaction in fixed memory |
 
 ## Measurements
 

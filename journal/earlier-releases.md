@@ -1,6 +1,107 @@
-# The notes of releases 0.1.0 to 0.7.1
+# The notes of releases 0.1.0 to 0.8.0
 
 Each is as it was published. The [changelog](../CHANGELOG.md) has the current release.
+
+## 0.8.0
+
+### To upgrade from 0.7.1
+
+1. From an earlier release, go to 0.7.1 first, with its Java clients and command lines: older ones are now refused. A cluster that may be stopped can come from any release at once.
+2. Take the steps in the table that apply to you. Install the new systemd unit, or remove `ProtectClock=true` from yours, so that a node can see whether NTP has set its clock. Its `LimitNICE=30` lets the log's writer go first.
+3. [Upgrade](../docs/upgrading.md#one-node-at-a-time) one node at a time, and then standbys, workers and command lines. Load the new `deploy/alerts.yml` and `deploy/grafana.json`.
+4. Run `stillframe upgrade finalize`, on each standby too, or wait a day. Until then any node can [go back](../docs/upgrading.md#going-back), and the changes marked † are off.
+
+| If you | Now | Do |
+|---|---|---|
+| Pipe into `import -`, or import a named pipe | It is refused, since half of a pipe looks like a whole one | Use `import --run 'PROGRAM'`, or add `--rows N` |
+| Import CSV with a line of two fields above its header | It is refused, since that could be a row | Add `--header-line N` |
+| Unpack exactly three items from a row of `SF.SCAN`, or two from `SF.GET` | A key that expires has its deadline as one more | Allow that item |
+| Send `SELECT` with a database other than 0, and ignore the error | Commands on keys are refused | Use a key prefix |
+| Use `WATCH` or `MULTI` with Lettuce, ioredis or node-redis | For a minute after one [may have been cut](../docs/redis-protocol.md#transactions-that-are-cut), a new connection can be refused briefly | Retry, and end each `WATCH` |
+| Pipeline other commands behind `SF.CHANGES` | Its page is empty, even with `BLOCK` | Give the feed its own connection |
+| Pass times from a program's own clock as `ASOF`, `FROM` or `--as-of` | On a cluster that was restored or promoted they get `TOOOLD`, and some do after a repair | Round them to whole microseconds |
+| Read inside a repair's window | It gets `TOOOLD` | Compare the keys as of `exact_through` and `opened_at` |
+| Run `declare-successor` without write access to the collection | It is refused | Add `--take-over` |
+| Restore the newest state of an older copy of a collection, into the cluster that wrote the original | It is refused, and names the time | Give `--as-of` |
+| Run `backup reindex` after deleting the newest backup's files | That backup stays listed | Remove it with `backup delete --id` |
+| Restore or read a backup that `backup verify` has noted as damaged | It can be refused at once | Verify it again, or add `--accept-incomplete` |
+| Call `user revoke` or `user set` from a script | Beside a node that has just gone down, it takes up to 15 s | Allow 30 s |
+| Manage a cluster as a named admin | Those commands need the metadata leader | Keep the admin role's certificate for outages |
+| Delete backups that a dead restore holds, in a collection that gets no more | The hold no longer ends by this machine's clock | Remove the file that the refusal names |
+| Rely on cluster time to follow corrected clocks | `clock.max-jump` is `1s` by default | Run `stillframe clock accept`, or set it to `1m` |
+| Lowered `export.rate` to spare a link | The round that saves a restore's or an import's rows may go up to `restore.rate` | Lower that too |
+| Take a collection from a running cluster | It is refused | Add `--force` |
+| Rely on a former cluster's backups to stay after `--take-over` | A schedule that came with the restore prunes them by the same retention. They stay if they have writes that the successor lacks, or if it keeps less than theirs did | Pin those that must stay longer |
+| Have a standby or `backup worker` of 0.7.1 | It refuses a collection with a borrowed full | Upgrade it before a take-over |
+| Run `declare-successor` in a drill | The live cluster stops serving† | Take it out of the drill |
+| Have a zone that is 20 ms or more from the others | It holds no leases | Name it in `placement.lead-zones`† if it should |
+| Reboot all machines without NTP | However short the outage, lifetimes and `range repair` wait for up to ten minutes | Run `stillframe clock accept` |
+| Chart the stages of a write | `lease`, `confirm`, `key` and `prepare` have left `queue`, and `store` has left `apply` | Add them |
+| Run the benchmarks or the fault test of a checkout | Most have new names | See `bench/README.md`, and use `python3 -m harness.faults` |
+| Parse the text of `backup list` or `schedule list` | It has changed | Use `--json` |
+
+### Added
+
+- **An upgrade can be undone** until it is finalized: `upgrade status`, `upgrade finalize` and `upgrade hold`.
+- **[`switchover`](../docs/disaster-recovery.md)†** has a standby take its source's place, with every write, its users and its schedules. Java clients follow, and the way back is the same command. A standby warms its code up beforehand. `job promote` and `reopen` suspend the users that another cluster may have revoked.
+- **After a failover, new writes are in a backup within seconds†,** at any size: `--take-over` borrows the former cluster's full. A collection whose owners followed each other is one history.
+- **[`init --restore --online`](../docs/disaster-recovery.md#serving-during-the-restore)** serves within seconds, whatever the size, and loads the keys that are asked for first.
+- `restore --follow --rejoin`† makes a former source a standby without a full copy, and saves the writes that it drops. A source that finds a declared successor stops serving† until `reopen`.
+- **A node that is lossy, late, pausing or out of its clients' reach gives its leases away,** and `status` says why. A client that cannot reach a leader goes through a follower. `placement.lead-zones`† names the zones that lead.
+- **A failed leader is replaced sooner†:** when its port closes, or after 0.4 to 0.5 s of silence in place of a second.
+- Ranges grow with the data†, up to 4 GiB, so 40 TB makes about 14,000 without tuning. A `range.max-size` that you have set still holds.
+- **`why-slow`** says what the slowest requests waited for, and how much of that backups caused. `top keys` lists the busiest keys. The metrics count waits in the Redis gateway.
+- **One schedule keeps years of backups:** `--keep-daily`, `--keep-weekly`, `--keep-monthly` and `--keep-yearly`†, `backup pin`, and `schedule alter`.
+- **[A second copy](../docs/second-copy.md)** in another folder or bucket: `backup copy`, and `--copy-to`† on a schedule.
+- **Drills** really restore, compare with the cluster, and estimate the recovery time: `backup drill`, with `--sample`†, and `--drill`† on a schedule.
+- `--key-command` takes [backup keys from a key service](../docs/backup-and-restore.md#keys-from-a-key-service)†. Nodes refuse the certificates in `ca.crl`, which `cert revoke` writes.
+- Alerts cover a schedule that has never succeeded, a cluster without backups, and a standby that has failed. `status` names whatever keeps backups past `--keep`.
+- [Runbooks](../docs/runbooks.md) give the command for each alert.
+- `backup pin` and `backup unpin` write audit lines. `local start` takes `--key-command`.
+- `backup list` opens with what can be restored, and fits a terminal. `schedule list` shows each schedule's key.
+- An idle continuous schedule makes at most 60 requests a minute†, in place of 700. Temporary S3 credentials are kept until they near their end.
+
+### Faster
+
+- A write takes one sync in place of two†. The log keeps a second copy of its last 2 MB†, from which a start mends damage that used to cost the node.
+- A cold key is read while its lease is confirmed. Gets, writes and exports make a third less garbage. Loops rest only while cores are short.
+- A node sends its peers fewer packets, and answers HTTP on a thread of its own. After a bulk load, compactions no longer fill the heap.
+- An export keeps its files outside the heap, in up to 6% of the heap's size. On ext4 and XFS it writes a folder's files past the page cache. A restore keeps more requests to a bucket under way.
+- `backup worker`, `merge`, `verify` and `dump` start in half the time. Frequent incrementals no longer have every change exported a third time, and pruning keeps no changes from before a merged full.
+- A node with 50,000 replicas outlives the loss of a zone. It holds 256 elections at a time, first those that requests wait for.
+- One Java client's guarded transfers on a hot account share their round trips, and keep their order. Credits pass the debits that wait for them.
+
+**Slower:** on cold data, write p99 beside a full is still [about three times that of 0.6.0](../docs/known-issues.md#times).
+
+### Fixed
+
+| Lost data or a wrong answer in 0.7.1 | Now |
+|---|---|
+| A returning node erased the last copy of a lost range's keys | It keeps what no copy replaces, and `range repair` uses that |
+| Clocks that were ahead, or a long outage, dropped history and pruned backups | Ages count running time. After three days off, `--keep 30d` reaches back 33 |
+| Such clocks expired keys and freed locks | An outage in which all machines rebooted is [on probation](../docs/operations.md#an-outage-on-probation) until NTP, an operator or ten minutes confirm it |
+| A standby with slow clocks served expired keys | It deletes them†, or its promotion waits |
+| A standby gave up sound incrementals before a bad one | It goes as far as sound backups lead |
+| One bad download failed a restore, or condemned a backup | Every reader tries three times |
+| A restore started on known damage, and `backup list` offered moments that its key could not open | Both name what works |
+| `backup reindex` hid the loss of the newest backup, and a full that 0.7.0 merged showed a time before its cluster as empty | Both are refused |
+| A merge's proof missed an error in an overwritten version | Each piece keeps the checksum that a second replica confirmed. Only an error that both make still passes |
+| A fast clock let `backup delete` ignore a restore's hold | Holds count from the newest backup's time |
+| `EXEC`, scans and feeds went on across a repair | They are refused |
+| A former cluster's timestamps passed for this one's | Timestamps end in a tag of their history† |
+| A second successor was declared while the collection was away | It is refused |
+| A Redis library that reconnected ran `EXEC` without its `WATCH`, or half of a `MULTI` | It is refused, across nodes and restarts too† |
+| After a refused `SELECT`, ioredis wrote into database 0 | Its commands are refused |
+| A copy by `SF.SCAN` and a feed kept expired keys | Replies give deadlines |
+| `import` completed with half of a pipe, or dropped rows above a late header | Both are refused |
+| A pause that no clock counted stamped a write below an earlier one | A leader first asks a follower the time. **That adds a round trip to a put** |
+| A node served withdrawn rights after `user revoke` had returned | The command returns only once none can. A named user's scans, feeds and reads of the past take one more round trip |
+
+- Requests no longer wait for an export's throttle: restored and imported keys open at once, and a feed holds up no other command. **Continuous backup lags after a large load instead.**
+- A restore no longer fails when a schedule folds and prunes beside it. Folded rounds go sooner, and a round that an incremental overtakes keeps its history.
+- A rebooted node that restarts keeps the replicas that had caught up. On overloaded nodes, transactions no longer turn each other away.
+- A node that loses large packets gives up its leases, `range move-lease` works to a far node, and a repair no longer waits for ever on a node without leases.
+- `range repair --dry-run` names the right source, and `node drain` counts replicas on their way. `status` names `node lost` before `range repair`, a standby's job, and no disputed range as whole.
 
 ## 0.7.1
 

@@ -43,6 +43,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A recovery failed when its source changed key](restore-fails-when-its-source-changes-key.md)
 - [A standby took its collection's first key too early](standby-takes-the-first-key-too-early.md)
 - [`backup list` offered moments that its key could not open](list-offers-moments-that-its-key-cannot-open.md)
+- [`status` was silent about a changed key](status-is-silent-about-a-changed-key.md)
 
 ## Clients that follow a restore
 
@@ -50,6 +51,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A restore listener that threw kept its client from following, silently](listener-that-throws-keeps-a-client-from-following.md)
 - [Calls chained in a restore listener went to the lost cluster](listeners-chained-calls-go-to-the-old-cluster.md)
 - [A scan ended early after its client had followed a restore](scan-ends-early-after-following-a-restore.md)
+- [Java clients followed a switchover into a cancelled, empty standby](client-follows-into-a-cancelled-standby.md)
+- [A client that follows restores went back to a former successor](client-goes-back-to-a-former-successor.md)
+- [A drill on a former source took real writes](drill-on-a-former-source-takes-real-writes.md)
 
 ## Restores, rollbacks and standbys
 
@@ -103,6 +107,31 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - **Open:** [A third standby is left behind once its source's last backups are gone](third-standby-is-left-behind.md)
 - [`status` did not say that a cluster is a standby](status-hid-that-a-cluster-is-a-standby.md)
 - [A leader that was replaced refuses for a restore that has ended](replaced-leader-refuses-for-a-restore-that-has-ended.md)
+- [A change during a switchover's pause was confirmed and lost](change-during-a-switchover-is-lost.md)
+- [A new claim could pass for an old one](claims-that-pass-for-old-ones.md)
+- [A closed cluster collected the writes that its rejoin had to save](closed-cluster-collects-the-writes-that-it-must-save.md)
+- [A closed cluster said that it was ready and healthy](closed-cluster-says-that-it-is-ready.md)
+- [A closed cluster served its past](closed-cluster-serves-its-past.md)
+- [A cluster closed as its own successor](cluster-closes-as-its-own-successor.md)
+- [A switchover that was cut off left a gap that nothing named](cut-off-switchover-leaves-an-unnamed-gap.md)
+- [Damage that nobody had read failed a standby's first load](damage-fails-a-standbys-first-load.md)
+- [A drill revived a take-over that had never ended](drill-revives-an-old-take-over.md)
+- [A fence in thousands of pieces killed a node at every start](fence-in-thousands-of-pieces-overflows-the-stack.md)
+- [Finalizing closed a live cluster for a claim that it had ignored](finalizing-closes-for-an-old-claim.md)
+- [A source with over 1,024 dead ranges never closed](half-dead-source-never-closes.md)
+- [A late claim closed the source after the way back](late-claim-closes-the-source.md)
+- [A new cluster restored an earlier state as the newest](new-cluster-restores-an-earlier-state.md)
+- [A former source served on after a start, and without a metadata majority](only-the-metadata-leader-looks-for-a-successor.md)
+- [Outages aged the backups of a copy, and of a successor](outages-age-the-backups-of-a-copy-or-successor.md)
+- [`reopen` beside a switchover left two clusters open](reopen-beside-a-switchover.md)
+- [`reopen` after a cut-off switchover served a revoked user](reopen-serves-a-revoked-user.md)
+- [A switchover that was repeated at once gave up](repeated-switchover-gives-up-on-an-old-pause.md)
+- [Any restore reset the settings that a promoted standby had inherited](restore-resets-inherited-settings.md)
+- [A revocation reached neither a recovered cluster nor a former source](revocation-does-not-reach-other-clusters.md)
+- [A standby that was behind a fork never followed the successor](standby-behind-the-fork-never-follows.md)
+- [A switchover moved the service to a standby that could not back up](switchover-to-a-standby-that-cannot-back-up.md)
+- [The way back revived a former source's old schedules](way-back-revives-old-schedules.md)
+- [The way back undid a setting that was changed on the successor](way-back-undoes-a-later-setting.md)
 
 ## Schedules and continuous backup
 
@@ -159,6 +188,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A take-over reports the borrowed full of an earlier one](take-over-reports-an-earlier-loan.md)
 - [The way back deleted backups that the successor had spared](way-back-frees-the-backups-that-a-successor-spared.md)
 - [A full that began after a switchover's last write passed for its backup](full-after-a-switchover-passes-for-its-last-backup.md)
+- [A pause made a copy fetch all that it had pruned](a-pause-fetches-what-a-copy-had-pruned.md)
+- [A paused schedule went on deleting](a-paused-schedule-goes-on-deleting.md)
+- [`schedule list` showed `key-command:ID` until the collection had been read](schedule-list-shows-a-keys-place-for-its-id.md)
 
 ## Backups and collections
 
@@ -221,6 +253,19 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A take-over overlooked an owner that was exporting slowly](take-over-overlooks-a-slow-export.md)
 - [`history --from` left out what the other cluster had written](history-from-backups-skips-the-other-cluster.md)
 - [`backup verify` without the key listed every round as a problem](verify-without-the-key-lists-every-round.md)
+- [`backup copy --keep` deleted without an audit line](a-copy-by-hand-prunes-unlogged.md)
+- [A copy listed a backup whose files its own pruning then deleted](a-copy-lists-what-its-pruning-deletes.md)
+- [A new schedule pruned a former cluster's backups in the copy](a-copy-prunes-a-former-clusters-backups.md)
+- [A copy that may not delete killed the metadata leader](a-copy-that-may-not-delete-kills-its-node.md)
+- [A deletion overtook a new restore's hold](a-deletion-overtakes-a-new-hold.md)
+- [A hold left out the lenders of its borrowed full](a-hold-leaves-out-the-lenders.md)
+- [A lifecycle rule emptied a copy unannounced](a-lifecycle-rule-empties-a-copy.md)
+- [A pinned incremental lost some of its moments](a-pinned-incremental-loses-moments.md)
+- [A drill that was killed as it began left its folder](killed-drill-leaves-its-folder.md)
+- [One unreadable file stopped a schedule's copy](one-unreadable-file-stops-a-copy.md)
+- [A power cut left a drill's decrypted replicas](power-cut-leaves-a-drills-replicas.md)
+- [A store that is away too long leaves a gap](store-away-too-long-leaves-a-gap.md)
+- [A version that both readings omit may never be missed](version-that-both-readings-omit.md)
 
 ## Certificates and permissions
 
@@ -237,6 +282,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [With two authorities, `cert create` made pairs that nodes refused](renewal-with-two-authorities-makes-dead-certificates.md)
 - [Withdrawn rights outlast the command](withdrawn-rights-outlast-the-command.md)
 - [A former source gave revoked users their rights back](former-source-gives-rights-back.md)
+- [`backup copy` made a copy that every user could read](copy-by-hand-is-readable-by-every-user.md)
+- [A drill closed `holds/` to every other user](drill-closes-the-holds-to-the-nodes.md)
+- [Revocations of certificates came undone](revocations-come-undone.md)
 
 ## The Redis protocol
 
@@ -262,6 +310,13 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Three cut transactions passed the guard](cut-transactions-that-passed-the-guard.md)
 - [An `EXEC` that waited for its own node passed for a cut](a-held-exec-passes-for-a-cut.md)
 - [The write metrics missed waits in the Redis gateway](metrics-miss-waits-in-the-redis-gateway.md)
+- [After a refused `MULTI`, Lettuce's writes vanished and its reads gave null](a-refused-multi-leaves-its-connection-inside-it.md)
+- [Abandoned watches of unchanged keys refused others' transactions](abandoned-watches-refuse-others-transactions.md)
+- [A transaction was sent again after the guard had forgotten it](exec-is-sent-again-after-the-guard-has-forgotten-it.md)
+- [With Valkey GLIDE, `EXEC` ran without its `WATCH`](exec-of-an-unlisted-library-runs-without-its-watch.md)
+- [After a switchover, `EXEC` ran without its `WATCH`](exec-runs-without-its-watch-after-a-switchover.md)
+- [Idle Lettuce connections that had run a batch killed the node](idle-connections-keep-their-last-batch.md)
+- [The rest of a slow `MULTI` outlasted its refusal](the-rest-of-a-slow-multi-outlasts-its-refusal.md)
 
 ## Watches and the order of reads
 
@@ -336,6 +391,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Cluster time lagged beside a node that knows no probation](time-lags-beside-an-old-node.md)
 - [A compaction's past runs filled the heap](past-runs-fill-the-heap.md)
 - [The `free` scenario's operator never ended a probation](free-scenario-never-ends-a-probation.md)
+- [Known limits that were looked at again for 0.8.1](limits-of-time-history-and-security.md)
+- [Machines that rebooted believed clocks which others knew to be wrong](reboot-beside-a-cut-off-node-believes-a-jump.md) (open)
+- [After fast clocks were set right, a time of day showed and restored an earlier state](time-of-day-after-clocks-are-set-back-shows-an-earlier-state.md)
 
 ## Old disks and reboots
 
@@ -419,6 +477,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Two bad blocks in different ranges stopped the whole cluster](two-bad-blocks-stop-the-whole-cluster.md)
 - [Damage across an idle log's last two batches passed for a torn write](wiped-end-of-an-idle-log.md)
 - [A range was called whole just as its dispute ended](range-is-called-whole-as-its-dispute-ends.md)
+- [A flipped bit in a filter or an index hid a key](flipped-bit-in-a-filter-hides-a-key.md) (open)
+- [A power cut in a flush could cost a node its data](torn-manifest-costs-a-node-its-data.md)
+- [Writes that waited for room on a disk ended as `UNKNOWN`](writes-that-wait-for-room-end-as-unknown.md)
 
 ## Placement and bad links
 
@@ -445,6 +506,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [The audit could rebuild the one replica that had an online restore's rows](audit-outvotes-the-replica-with-online-rows.md)
 - [A drain reported no replicas while some were on their way](drain-misses-replicas-on-their-way.md)
 - [The fault test expected a warning that no client was left to raise](unreachable-node-outlived-its-only-witness.md)
+- [A node that came back empty was ready without its replicas](empty-successor-is-ready-without-its-replicas.md)
+- [Mounting two volumes again stopped healthy ranges](stand-ins-take-the-majority-of-healthy-ranges.md)
+- [`upgrade status` offered a way back that cut the node off](way-back-is-offered-to-a-cluster-that-skipped-a-release.md)
 
 ## Memory, connections and overload
 
@@ -472,6 +536,8 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Waiting writes kept out the outcome that they waited for](waiting-writes-keep-out-the-outcome-that-they-wait-for.md)
 - [An overloaded source could not be paused](overloaded-source-cannot-be-paused.md)
 - [Transactions turn each other away on full nodes](transactions-turn-each-other-away.md)
+- [Chosen keys made each write search the whole memtable](chosen-keys-crowd-the-memtable.md)
+- [Long lines in the Java client cost the square of their length](long-lines-in-the-java-client-cost-their-square.md)
 
 ## Range repair
 
@@ -521,6 +587,17 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A repair opened ranges of a closed cluster](repair-opens-a-closed-cluster.md)
 - [After a repair, a source that had come back was taken for erased](repair-takes-a-returned-source-for-erased.md)
 - [After a repair, an erased source could be reopened](repair-forgets-that-a-standby-was-erased.md)
+- [A copy erased the old replica before it had the new one](copy-erases-the-last-replica.md)
+- [`node remove` could remove the node with the last copy of a range](node-remove-ignores-remnants.md)
+- [A repaired successor forgot that it had taken its source's place](repair-forgets-a-birth.md)
+- [A repair gave up a sound survivor after a full](repair-gives-up-a-survivor-after-a-full.md)
+- [A repair left an online restore's keys out, and the job completed](repair-leaves-restored-keys-out.md)
+- [A repair revived a finished online restore, or forgot a running one](repair-misjudges-an-online-restore.md)
+- [A repair opened a standby that nobody had promoted](repair-opens-a-standby.md)
+- [A repair used backups from before the cluster's last promotion](repair-uses-backups-from-before-a-promotion.md)
+- [Slow clocks hid a repair from a standby](slow-clocks-hide-a-repair-from-a-standby.md)
+- [A standby whose metadata was set back never opened](standby-never-opens-after-a-repair.md)
+- [`backup verify` named no gap for a repair's window](verify-names-no-gap-for-a-repair.md)
 
 ## Change feeds and breaks in history
 
@@ -547,6 +624,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A former cluster's timestamp passed for this cluster's](timestamp-of-another-history-passes.md)
 - [A feed went on from a cursor that lost nodes had given after the repair](feed-goes-on-from-a-lost-nodes-cursor.md)
 - [The `free` scenario asked a feed to be faster than `export.rate`](free-scenario-outruns-a-feeds-rate.md)
+- [A kept page of a feed was served after its right was withdrawn](kept-feed-page-outlasts-its-right.md)
 
 ## Imports
 
@@ -563,6 +641,8 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A line break in a CSV heading shifted the columns](csv-header-with-a-line-break-imports-wrong-rows.md)
 - [A comma in a CSV heading cost values a space](csv-comma-in-a-column-name-changes-values.md)
 - [An import dropped the rows above a late header](import-drops-the-rows-above-a-late-header.md)
+- [`import --run` completed without the last rows](import-drops-what-a-commands-children-print-late.md)
+- [`import --rows` took a file that was cut in its last row](import-takes-a-counted-file-that-is-cut-in-its-last-row.md)
 
 ## Operators' commands
 
