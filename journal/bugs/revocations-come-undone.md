@@ -12,6 +12,9 @@
 Keeping each authority's last list was the other choice. But a folder that has lost its `ca.crl` writes a later list that lacks the earlier names. The kept serial numbers
 also stay few when an authority signs a new list every day.
 
+The tester of this fix found that a new authority with the old one's name inherited its revoked numbers, as `openssl ca` reuses them. So what a root has revoked counts only while
+its key is in `ca.crt`. An intermediate's counts for good, since the root still vouches for it.
+
 While testing this, `cert create` turned out to name its own kind of root as the issuer even under another authority. It names the real one.
 
 **Left.** A node that never saw a list knows only its own `ca.crl`, so `cert revoke` says when an authority's list is missing from that. Release 0.7.1 has no code that reads the file,

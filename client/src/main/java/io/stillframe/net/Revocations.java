@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
@@ -36,9 +37,10 @@ import javax.security.auth.x500.X500Principal;
  *
  * @param forGood the serial number and issuer of all that these lists or earlier ones have revoked, but for mere holds. A file that
  *     lacks one is more likely old, cut or another authority's than meant to let it back in
+ * @param marks the endings of those that count. A root's own end in a mark of its key, since its successor may have its name and reuse its numbers
  */
-public record Revocations(List<X509CRL> lists, Set<String> forGood) {
-    static final Revocations NONE = new Revocations(List.of(), Set.of());
+public record Revocations(List<X509CRL> lists, Set<String> forGood, List<String> marks) {
+    static final Revocations NONE = new Revocations(List.of(), Set.of(), List.of());
 
     public static Path fileIn(Path directory) {
         return directory.resolve(Tls.CA_NAME + ".crl");
@@ -57,30 +59,50 @@ public record Revocations(List<X509CRL> lists, Set<String> forGood) {
             if (lists.isEmpty()) {
                 throw new CRLException("it is empty");
             }
-            return new Revocations(
-                    lists, lists.stream().flatMap(Revocations::revokedForGood).collect(Collectors.toUnmodifiableSet()));
+            return new Revocations(lists, Set.of(), List.of());
         } catch (CRLException e) {
             throw new CRLException(file + " is no list of revoked certificates: " + e.getMessage(), e);
         }
     }
 
-    private static Stream<String> revokedForGood(X509CRL list) {
+    /** The same lists, for an end that trusts these authorities. */
+    Revocations under(List<X509Certificate> authorities) {
+        List<X509Certificate> roots = authorities.stream()
+                .filter(authority -> authority.getSubjectX500Principal().equals(authority.getIssuerX500Principal()))
+                .toList();
+        return new Revocations(
+                lists,
+                lists.stream().flatMap(list -> revokedForGood(list, roots)).collect(Collectors.toUnmodifiableSet()),
+                Stream.concat(Stream.of(""), roots.stream().map(Revocations::markOf)).toList());
+    }
+
+    private static Stream<String> revokedForGood(X509CRL list, List<X509Certificate> roots) {
+        String mark = roots.stream()
+                .filter(root -> isSignedBy(list, root))
+                .map(Revocations::markOf)
+                .findFirst()
+                .orElse("");
         return Stream.ofNullable(list.getRevokedCertificates())
                 .<X509CRLEntry>flatMap(Set::stream)
                 .filter(entry -> entry.getRevocationReason() != CRLReason.CERTIFICATE_HOLD
                         && entry.getRevocationReason() != CRLReason.REMOVE_FROM_CRL)
                 .map(entry -> nameOf(
-                        entry.getSerialNumber(),
-                        Objects.requireNonNullElse(entry.getCertificateIssuer(), list.getIssuerX500Principal())));
+                                entry.getSerialNumber(),
+                                Objects.requireNonNullElse(entry.getCertificateIssuer(), list.getIssuerX500Principal()))
+                        + mark);
     }
 
     private static String nameOf(BigInteger serialNumber, X500Principal issuer) {
         return serialNumber.toString(16) + " " + issuer.getName(X500Principal.CANONICAL);
     }
 
+    private static String markOf(X509Certificate root) {
+        return " " + UUID.nameUUIDFromBytes(root.getPublicKey().getEncoded());
+    }
+
     Revocations and(Set<String> earlier) {
         return new Revocations(
-                lists, Stream.concat(forGood.stream(), earlier.stream()).collect(Collectors.toUnmodifiableSet()));
+                lists, Stream.concat(forGood.stream(), earlier.stream()).collect(Collectors.toUnmodifiableSet()), marks);
     }
 
     public static boolean isSignedBy(X509CRL list, X509Certificate authority) {
@@ -103,7 +125,7 @@ public record Revocations(List<X509CRL> lists, Set<String> forGood) {
     public boolean includeAny(List<? extends Certificate> chain) {
         return chain.stream()
                 .map(X509Certificate.class::cast)
-                .anyMatch(link -> forGood.contains(nameOf(link.getSerialNumber(), link.getIssuerX500Principal()))
+                .anyMatch(link -> marks.stream().anyMatch(mark -> forGood.contains(nameOf(link.getSerialNumber(), link.getIssuerX500Principal()) + mark))
                         || lists.stream().anyMatch(list -> list.isRevoked(link)));
     }
 

@@ -48,7 +48,7 @@ class UpgradeTest {
         found(Release.CURRENT);
 
         assertThat(status()).matches(status -> status.finalized() && !status.canGoBack());
-        assertThat(cluster.nodes).allMatch(this::hasFeatures).noneMatch(this::canGoBack);
+        assertThat(cluster.nodes).allMatch(this::hasAllFeatures).noneMatch(this::canGoBack);
         assertThatThrownBy(() -> cluster.call(new HoldUpgrade())).hasMessageContaining("no upgrade to hold");
         assertThat(cluster.call(new FinalizeUpgrade()).finalized()).isTrue();
     }
@@ -63,7 +63,7 @@ class UpgradeTest {
 
         assertThat(cluster.call(new FinalizeUpgrade())).matches(status -> status.finalized() && !status.canGoBack());
 
-        assertThat(cluster.nodes).allMatch(this::hasFeatures).noneMatch(this::canGoBack);
+        assertThat(cluster.nodes).allMatch(this::hasAllFeatures).noneMatch(this::canGoBack);
         assertThat(cluster.nodes).noneMatch(this::welcomesPrevious);
         assertThat(cluster.status().warnings()).noneMatch(warning -> warning.contains("upgrade"));
     }
@@ -112,7 +112,7 @@ class UpgradeTest {
         assertThat(cluster.nodes).noneMatch(this::hasFeatures);
         cluster.put("a", "still served");
         restart(leaving, Release.CURRENT);
-        assertThat(cluster.nodes).allMatch(this::hasFeatures).noneMatch(this::canGoBack);
+        assertThat(cluster.nodes).allMatch(this::hasAllFeatures).noneMatch(this::canGoBack);
     }
 
     @Test
@@ -143,7 +143,7 @@ class UpgradeTest {
         restart(last, Release.CURRENT);
         cluster.runFor(Duration.ofSeconds(30));
 
-        assertThat(cluster.nodes).allMatch(this::hasFeatures);
+        assertThat(cluster.nodes).allMatch(this::hasAllFeatures);
     }
 
     @Test
@@ -192,7 +192,7 @@ class UpgradeTest {
         }
         for (TestNode node : cluster.nodes) {
             node.start();
-            node.node.cluster().thenAccept(seen -> seen.whenLeading(_ -> known.add(hasFeatures(seen))));
+            node.node.cluster().thenAccept(seen -> seen.whenLeading(_ -> known.add(hasAllFeatures(seen))));
         }
         cluster.awaitServing();
 
@@ -290,6 +290,14 @@ class UpgradeTest {
 
     private boolean hasFeatures(TestNode node) {
         return hasFeatures(cluster.result(node.node.cluster()));
+    }
+
+    private boolean hasAllFeatures(TestNode node) {
+        return hasAllFeatures(cluster.result(node.node.cluster()));
+    }
+
+    private static boolean hasAllFeatures(Cluster seen) {
+        return Stream.of(Feature.values()).allMatch(seen::has);
     }
 
     /** Any that the previous release lacks. */

@@ -125,6 +125,23 @@ class RevocationTest {
         assertThat(tls.revokedForGood()).singleElement().asString().contains("cn=second");
     }
 
+    @Test
+    void anAuthoritysRevocationsCountOnlyWhileItIsTrusted() throws Exception {
+        String first = Files.readString(certs.resolve("ca.crt"));
+        revoke(certs, "node");
+        start();
+        Files.delete(list);
+
+        // It stands for a certificate of the next authority that has the same issuer's name and number.
+        Files.writeString(certs.resolve("ca.crt"), Files.readString(other.resolve("ca.crt")));
+        start();
+        assertThat(tls.isRevoked()).isFalse();
+
+        Files.writeString(certs.resolve("ca.crt"), first);
+        start();
+        assertThat(tls.isRevoked()).isTrue();
+    }
+
     private CertificateWatch start() {
         tls = Tls.load(certs, Role.NODE);
         CertificateWatch watch = new CertificateWatch(tls, InstantSource.system(), nodeDirectory);
