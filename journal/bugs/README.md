@@ -44,6 +44,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A standby took its collection's first key too early](standby-takes-the-first-key-too-early.md)
 - [`backup list` offered moments that its key could not open](list-offers-moments-that-its-key-cannot-open.md)
 - [`status` was silent about a changed key](status-is-silent-about-a-changed-key.md)
+- [A copy and a drill ask for the key twice](copy-and-drill-ask-for-the-key-twice.md) (open)
+- [A schedule's copy stops after a new key at the same path](copy-stops-after-a-new-key-at-the-same-path.md) (open)
+- [A key command that starts an agent times out](key-command-that-starts-an-agent-times-out.md) (open)
 
 ## Clients that follow a restore
 
@@ -132,6 +135,19 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A switchover moved the service to a standby that could not back up](switchover-to-a-standby-that-cannot-back-up.md)
 - [The way back revived a former source's old schedules](way-back-revives-old-schedules.md)
 - [The way back undid a setting that was changed on the successor](way-back-undoes-a-later-setting.md)
+- [Continuous backup scans the rows that an online restore loads](continuous-backup-scans-the-rows-of-an-online-restore.md) (open)
+- [One unreadable file stops the load of an online restore](one-unreadable-file-stops-an-online-load.md) (open)
+- [An online restore cannot end without its files](online-restore-cannot-end-without-its-files.md) (open)
+- [An online restore does not go round a damaged manifest](online-restore-does-not-go-round-a-damaged-manifest.md) (open)
+- [Readers starve an online restore's load on a small heap](readers-starve-an-online-load-on-a-small-heap.md) (open)
+- [A restore downloads a moved range again and again](restore-downloads-a-moved-range-again-and-again.md) (open)
+- [Restored keys are refused as of their own version](restored-keys-are-refused-as-of-their-own-version.md) (open)
+- [Restores pass the check for room, and fill the disks](restores-pass-the-check-for-room-and-fill-disks.md) (open)
+- [A scan never passes a damaged index in an online restore](scan-never-passes-a-damaged-index-in-an-online-restore.md) (open)
+- [A slow link makes an online restore fetch pieces again and again](slow-link-makes-an-online-restore-fetch-pieces-again.md) (open)
+- [A switchover fails if hot keys have many versions](switchover-fails-if-hot-keys-have-many-versions.md) (open)
+- [A switchover of very many ranges pauses clients, and fails](switchover-of-very-many-ranges-pauses-and-fails.md) (open)
+- [Writes of unloaded keys end as `UNKNOWN`](writes-of-unloaded-keys-end-as-unknown.md) (open)
 
 ## Schedules and continuous backup
 
@@ -191,6 +207,9 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A pause made a copy fetch all that it had pruned](a-pause-fetches-what-a-copy-had-pruned.md)
 - [A paused schedule went on deleting](a-paused-schedule-goes-on-deleting.md)
 - [`schedule list` showed `key-command:ID` until the collection had been read](schedule-list-shows-a-keys-place-for-its-id.md)
+- [A merge that is cancelled early leaves its hold](merge-cancelled-early-leaves-its-hold.md) (open)
+- [A schedule's fingerprint is dropped beside 31 other jobs](schedules-fingerprint-is-dropped-beside-31-jobs.md) (open)
+- [Two cut links of the metadata leader stop all backups](two-cut-links-of-the-metadata-leader-stop-backups.md) (open)
 
 ## Backups and collections
 
@@ -266,6 +285,10 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A power cut left a drill's decrypted replicas](power-cut-leaves-a-drills-replicas.md)
 - [A store that is away too long leaves a gap](store-away-too-long-leaves-a-gap.md)
 - [A version that both readings omit may never be missed](version-that-both-readings-omit.md)
+- [A damaged fingerprint in a copy is never mended](damaged-fingerprint-in-a-copy-is-never-mended.md) (open)
+- [A drill fails on a scratch volume with `noexec`](drill-fails-on-a-volume-without-exec.md) (open)
+- [A restart resets the lag of a copy that is stuck](restart-resets-the-lag-of-a-stuck-copy.md) (open)
+- [An unreadable fingerprint or proof stops copies and lists](unreadable-fingerprint-or-proof-stops-copies-and-lists.md) (open)
 
 ## Certificates and permissions
 
@@ -394,6 +417,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Known limits that were looked at again for 0.8.1](limits-of-time-history-and-security.md)
 - [Machines that rebooted believed clocks which others knew to be wrong](reboot-beside-a-cut-off-node-believes-a-jump.md) (open)
 - [After fast clocks were set right, a time of day showed and restored an earlier state](time-of-day-after-clocks-are-set-back-shows-an-earlier-state.md)
+- [Reads of the past are refused for an outage that never was](reads-of-the-past-are-refused-for-no-outage.md) (open)
 
 ## Old disks and reboots
 
@@ -480,6 +504,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A flipped bit in a filter or an index hid a key](flipped-bit-in-a-filter-hides-a-key.md) (open)
 - [A power cut in a flush could cost a node its data](torn-manifest-costs-a-node-its-data.md)
 - [Writes that waited for room on a disk ended as `UNKNOWN`](writes-that-wait-for-room-end-as-unknown.md)
+- [A mended log still costs the node](mended-log-still-costs-the-node.md) (open)
 
 ## Placement and bad links
 
@@ -509,6 +534,12 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A node that came back empty was ready without its replicas](empty-successor-is-ready-without-its-replicas.md)
 - [Mounting two volumes again stopped healthy ranges](stand-ins-take-the-majority-of-healthy-ranges.md)
 - [`upgrade status` offered a way back that cut the node off](way-back-is-offered-to-a-cluster-that-skipped-a-release.md)
+- [A dead node's leases go to the survivor with the lower id](dead-nodes-leases-go-to-the-lower-id.md) (open)
+- [A far zone takes leases once it has a second node](far-zone-takes-leases-once-it-has-two-nodes.md) (open)
+- [A leader that receives no large packets keeps its leases](leader-that-receives-no-large-packets-keeps-its-leases.md) (open)
+- [Leases stay outside the lead zone after a graceful restart](leases-stay-outside-the-lead-zone-after-a-graceful-restart.md) (open)
+- [Nodes that give their leases away get no rebuilt replicas](nodes-that-give-leases-away-get-no-rebuilt-replicas.md) (open)
+- [A range does not split behind a merge that waits for a far zone](range-does-not-split-behind-a-waiting-merge.md) (open)
 
 ## Memory, connections and overload
 
@@ -538,6 +569,10 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Transactions turn each other away on full nodes](transactions-turn-each-other-away.md)
 - [Chosen keys made each write search the whole memtable](chosen-keys-crowd-the-memtable.md)
 - [Long lines in the Java client cost the square of their length](long-lines-in-the-java-client-cost-their-square.md)
+- [Clients without routes swamp the metadata leader](cold-clients-swamp-the-metadata-leader.md) (open)
+- [A fee makes a busy account's transfers go one at a time](fee-makes-a-busy-accounts-transfers-go-one-at-a-time.md) (open)
+- [An overloaded fee range commits nothing](overloaded-fee-range-commits-nothing.md) (open)
+- [A relay breaks again and again under large replies](relay-breaks-under-large-replies.md) (open)
 
 ## Range repair
 
@@ -625,6 +660,8 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A feed went on from a cursor that lost nodes had given after the repair](feed-goes-on-from-a-lost-nodes-cursor.md)
 - [The `free` scenario asked a feed to be faster than `export.rate`](free-scenario-outruns-a-feeds-rate.md)
 - [A kept page of a feed was served after its right was withdrawn](kept-feed-page-outlasts-its-right.md)
+- [Interrupted feed calls fill the room for replies](interrupted-feed-calls-fill-the-room-for-replies.md) (open)
+- [A quiet feed holds up another on its connection](quiet-feed-holds-up-another-on-its-connection.md) (open)
 
 ## Imports
 
@@ -653,6 +690,8 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [An old `config set` came back and erased history](old-config-set-comes-back-and-erases-history.md)
 - [An interrupted command began late](interrupted-command-begins-late.md)
 - [A dropped schedule came back and deleted backups](dropped-schedule-comes-back-and-deletes-backups.md)
+- [Commands stay with a node that cannot answer them](commands-stay-with-a-node-that-cannot-answer.md) (open)
+- [`upgrade hold` is lost with one node's disk](upgrade-hold-is-lost-with-one-disk.md) (open)
 
 ## Replay at a start
 
@@ -776,3 +815,4 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A deposed leader refused a load, or called it done](deposed-leader-answers-loads.md)
 - [Two tests rested on when a load ended](two-tests-rested-on-when-a-load-ended.md)
 - [Four of the simulator's checks were wrong](four-checks-wrong-in-free-seeds.md)
+- [The newest state needs `--cluster` after 24 failovers](newest-state-needs-a-cluster-after-24-failovers.md) (open)

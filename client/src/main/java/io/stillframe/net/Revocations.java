@@ -73,7 +73,8 @@ public record Revocations(List<X509CRL> lists, Set<String> forGood, List<String>
         return new Revocations(
                 lists,
                 lists.stream().flatMap(list -> revokedForGood(list, roots)).collect(Collectors.toUnmodifiableSet()),
-                Stream.concat(Stream.of(""), roots.stream().map(Revocations::markOf)).toList());
+                Stream.concat(Stream.of(""), roots.stream().map(Revocations::markOf))
+                        .toList());
     }
 
     private static Stream<String> revokedForGood(X509CRL list, List<X509Certificate> roots) {
@@ -102,7 +103,9 @@ public record Revocations(List<X509CRL> lists, Set<String> forGood, List<String>
 
     Revocations and(Set<String> earlier) {
         return new Revocations(
-                lists, Stream.concat(forGood.stream(), earlier.stream()).collect(Collectors.toUnmodifiableSet()), marks);
+                lists,
+                Stream.concat(forGood.stream(), earlier.stream()).collect(Collectors.toUnmodifiableSet()),
+                marks);
     }
 
     public static boolean isSignedBy(X509CRL list, X509Certificate authority) {
@@ -125,7 +128,9 @@ public record Revocations(List<X509CRL> lists, Set<String> forGood, List<String>
     public boolean includeAny(List<? extends Certificate> chain) {
         return chain.stream()
                 .map(X509Certificate.class::cast)
-                .anyMatch(link -> marks.stream().anyMatch(mark -> forGood.contains(nameOf(link.getSerialNumber(), link.getIssuerX500Principal()) + mark))
+                .anyMatch(link -> marks.stream()
+                                .anyMatch(mark -> forGood.contains(
+                                        nameOf(link.getSerialNumber(), link.getIssuerX500Principal()) + mark))
                         || lists.stream().anyMatch(list -> list.isRevoked(link)));
     }
 

@@ -46,7 +46,8 @@ record TlsFiles(List<X509Certificate> authorities, List<X509Certificate> chain, 
 
     /** Refuses the list of another authority that has a trusted one's name. Any other may be an intermediate's that only clients show. */
     TlsFiles withListsIn(Path directory) throws IOException, GeneralSecurityException {
-        TlsFiles files = new TlsFiles(authorities, chain, key, Revocations.read(directory).under(authorities));
+        TlsFiles files = new TlsFiles(
+                authorities, chain, key, Revocations.read(directory).under(authorities));
         for (X500Principal issuer : files.unknownIssuers()) {
             if (authorities.stream()
                     .map(X509Certificate::getSubjectX500Principal)
