@@ -28,6 +28,7 @@ Unloaded keys are the same case: the survivor has none of the full's rows there.
 - It has applied a version that the full denies. Only reading shows that, so the plan says `both`.
 - It is from before the cluster's last birth, whose earlier times nobody may read.
 - It is in the middle of a load, and no incrementals lead on from it. Its fence would hide the backups' history until the repair.
+- It has missed [a load that ran across the full](bugs/repair-drops-a-load-across-a-full.md), whose rows are older than the differences.
 
 ## Cost
 

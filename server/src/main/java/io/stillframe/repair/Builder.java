@@ -235,9 +235,20 @@ final class Builder {
         }
 
         private CompletableFuture<Founded> withFull(Site site) {
-            CompletableFuture<Saved> loaded = newestChain()
-                    .thenCompose(chain -> leadingTowards(chain, site.proof())
-                            .thenCompose(leading -> feed(site, pass -> bridge(site.proof(), leading, chain, pass))));
+            CompletableFuture<Optional<Chain>> comparable = newestChain()
+                    .thenCompose(chain -> backups()
+                            .read(lineage -> lineage.restoresIn(chain))
+                            .thenApply(loads -> SurvivorUse.missesLoadAcross(
+                                            startOf(chain), chain.asOf(), loads, site.proof(), spans)
+                                    ? Optional.empty()
+                                    : Optional.of(chain)));
+            return abandonIfFailed(site, comparable)
+                    .thenCompose(found -> found.isPresent() ? withFull(site, found.get()) : instead(site));
+        }
+
+        private CompletableFuture<Founded> withFull(Site site, Chain chain) {
+            CompletableFuture<Saved> loaded = leadingTowards(chain, site.proof())
+                    .thenCompose(leading -> feed(site, pass -> bridge(site.proof(), leading, chain, pass)));
             return finish(site, loaded).exceptionallyCompose(failure -> {
                 if (Futures.unwrap(failure) instanceof RepairPort.Contradiction contradiction) {
                     LOG.warn("The keys {} come from the backups alone, since {}", spans, contradiction.getMessage());

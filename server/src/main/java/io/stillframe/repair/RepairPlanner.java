@@ -181,7 +181,13 @@ final class RepairPlanner {
                         && !diagnosis.loadsIn(survivor).allMatch(job -> keepsItsRows(job, past.restores())))) {
             return SurvivorUse.NONE;
         }
-        return SurvivorUse.of(proofOf(survivor), survivor.sealedAt() > supply.gapUntil(), supply, past);
+        Proof proof = proofOf(survivor);
+        SurvivorUse use = SurvivorUse.of(proof, survivor.sealedAt() > supply.gapUntil(), supply, past);
+        return use == SurvivorUse.WITH_FULL
+                        && SurvivorUse.missesLoadAcross(
+                                supply.historyFrom(), supply.through(), supply.restores(), proof, lot.spans())
+                ? SurvivorUse.NONE
+                : use;
     }
 
     private Proof proofOf(ReplicaSeen survivor) {

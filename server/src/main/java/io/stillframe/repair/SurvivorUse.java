@@ -1,7 +1,10 @@
 package io.stillframe.repair;
 
+import io.stillframe.archive.format.RunningRestore;
+import io.stillframe.protocol.Span;
 import io.stillframe.range.RepairPort.Past;
 import io.stillframe.range.RepairPort.Proof;
+import java.util.List;
 
 /** What a repair does with a sound survivor. The plan and the builder both go by this. */
 enum SurvivorUse {
@@ -27,6 +30,19 @@ enum SurvivorUse {
         // No time before a birth may be read. A load's fence would hide the backups' history.
         boolean isOfFormerLife = survivor.sealedAt() < supply.bornAt() && !survivor.lacksRows();
         return isOfFormerLife || survivor.inLoad() ? NONE : WITH_FULL;
+    }
+
+    /**
+     * Whether the survivor has missed a load of its keys that ran across the start of a chain and ended within it. It cannot be
+     * compared with that chain's full, since an incremental then brings rows that are older than the differences.
+     */
+    static boolean missesLoadAcross(
+            long start, long through, List<RunningRestore> loads, Proof survivor, List<Span> spans) {
+        return loads.stream()
+                .anyMatch(load -> load.window().contains(start)
+                        && !load.window().contains(through)
+                        && survivor.sealedAt() <= load.window().last()
+                        && spans.stream().anyMatch(load.span()::overlaps));
     }
 
     /** From when the history is whole, if the survivor is compared with a full that starts at the time. */

@@ -9,6 +9,7 @@ import io.stillframe.backup.api.JobState;
 import io.stillframe.backup.api.RepairCalls.RepairRanges;
 import io.stillframe.backup.api.RepairCalls.RepairedSpan;
 import io.stillframe.backup.api.RepairCalls.Source;
+import io.stillframe.protocol.Version;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,28 @@ class RepairPlanTest extends RepairFixture {
         cluster.completed(cluster.startIncremental());
 
         assertPlannedAndUsed(Source.BACKUP, 5, 6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 7})
+    void andOfOneThatHasMissedARestoreWhichRanAcrossTheFull(int nodes) {
+        form(nodes);
+        long good = cluster.completed(cluster.startFull()).asOf();
+        List<Version> restored = cluster.contents();
+        cluster.load(KEYS, 10);
+        fallBehind();
+        cluster.set("restore.rate", "1KiB");
+        JobInfo job = cluster.startReplace(good, "key/");
+        cluster.until(job, shown -> shown.doneBytes() > 0);
+        cluster.call(new JobCalls.PauseJob(job.job()));
+        cluster.completed(cluster.startFull());
+        cluster.set("restore.rate", "unlimited");
+        cluster.call(new JobCalls.ResumeJob(job.job()));
+        cluster.completed(job);
+        cluster.completed(cluster.startIncremental());
+
+        assertPlannedAndUsed(Source.BACKUP, nodes - 2, nodes - 1);
+        assertThat(cluster.contents()).isEqualTo(restored);
     }
 
     private void fallBehind() {

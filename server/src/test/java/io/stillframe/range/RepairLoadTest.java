@@ -86,6 +86,32 @@ class RepairLoadTest {
 
     @Test
     void anIncrementThatIsQueuedOutsideTheNewRangeIsNotStored() {
+        queueIncrements();
+
+        found(load("o"), new Saved(0, cluster.node(3).ranges.now(), List.of()));
+
+        assertThat(cluster.get("n")).isEqualTo("1");
+        assertThat(cluster.node(3).store.latest(Key.of("a")).isLive()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aQueuedIncrementDoesNotBringBackAKeyThatALaterFullLacks(boolean anotherKeyDiffers) {
+        queueIncrements();
+        Site site = buildOnSurvivor().orElseThrow();
+        long start = cluster.node(3).ranges.now();
+        List<Version> rows = anotherKeyDiffers ? List.of(new Version(Key.of("o"), start, new byte[1])) : List.of();
+
+        cluster.await(site.compare(new RepairPort.Base(HEIR.span(), rows, start, site.sealedAt())));
+        Founded founded =
+                found(site, new Saved(start, start, List.of(), site.sealedAt(), RepairPort.RestoredRows.AS_FOUND));
+
+        assertThat(founded.traces()).extracting(RepairPort.Trace::kind).containsOnly(RepairPort.Trace.Kind.DOUBTFUL);
+        assertThat(cluster.get("n")).isNull();
+    }
+
+    /** Node 3 is left alone, with an increment of "a" and one of "n" that wait behind an undecided try. */
+    private void queueIncrements() {
         cluster.change("w", cluster.splitAt("w"));
         cluster.change("y", cluster.splitAt("y"));
         cluster.delayRequests(request -> request.routingKey().equals(Key.of("y")));
@@ -100,11 +126,6 @@ class RepairLoadTest {
         Stream.of("a", "n")
                 .forEach(key -> cluster.send(cluster.node(1), cluster.attempt(new Step.Increment(Key.of(key), 1))));
         loseTheOthers();
-
-        found(load("o"), new Saved(0, cluster.node(3).ranges.now(), List.of()));
-
-        assertThat(cluster.get("n")).isEqualTo("1");
-        assertThat(cluster.node(3).store.latest(Key.of("a")).isLive()).isFalse();
     }
 
     @Test

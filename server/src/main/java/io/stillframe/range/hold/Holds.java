@@ -65,6 +65,11 @@ public final class Holds {
         return byKey.values().stream().anyMatch(held -> held.access() != Access.READ && span.contains(held.key));
     }
 
+    /** Whether a hold may yet write a version at or below the timestamp. */
+    public boolean mayWriteUpTo(long timestamp) {
+        return lowestFloor() < timestamp;
+    }
+
     /** Whether another try holds a span with the key. */
     public boolean isScanned(Key key, @Nullable TryId writer) {
         return !onSpans.isEmpty() && onSpans.stream().anyMatch(hold -> hold.keepsOut(key, writer));

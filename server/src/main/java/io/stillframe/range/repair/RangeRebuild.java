@@ -69,6 +69,9 @@ final class RangeRebuild implements RepairPort.Site {
 
     private long newestAdded;
 
+    /** The time of the full that the rows were compared with, or 0. They then reflect every write up to it. */
+    private long comparedAt;
+
     /** Each key's newest version in the tail, by the time of the full that it is compared with. */
     private @Nullable NavigableMap<Key, Version> loggedByFull;
 
@@ -242,7 +245,10 @@ final class RangeRebuild implements RepairPort.Site {
 
     @Override
     public CompletableFuture<Void> compare(Base base) {
-        return shop.onLoop(() -> shop.walk(Cursor.at(base.keys().start()), from -> compare(base, from)));
+        return shop.onLoop(() -> {
+            comparedAt = base.at();
+            return shop.walk(Cursor.at(base.keys().start()), from -> compare(base, from));
+        });
     }
 
     /** A page that ends the trust in the tail is compared again, without that. */
@@ -316,9 +322,15 @@ final class RangeRebuild implements RepairPort.Site {
         });
     }
 
-    /** Whether the rows will have versions of which the survivor's holds know nothing. */
+    /** Whether the rows will have versions of which the survivor's holds know nothing, or the outcome of a hold. */
     private boolean outdatesHolds(boolean withTail) {
-        return overtaken || (!withTail && !matched.isEmpty());
+        return overtaken
+                || (!withTail && !matched.isEmpty())
+                || (comparedAt > 0 && holdsOfSurvivor(withTail).mayWriteUpTo(comparedAt));
+    }
+
+    private Holds holdsOfSurvivor(boolean withTail) {
+        return requireNonNull(survivor).remains().state(withTail).peekAtHolds();
     }
 
     /** What goes into the store with the new ranges. */
@@ -326,19 +338,22 @@ final class RangeRebuild implements RepairPort.Site {
         List<Version> versions = new ArrayList<>(overtaken ? List.of() : matched);
         if (withTail) {
             versions.addAll(unmatched);
-        } else if (survivor != null && outdatesHolds(withTail)) {
+        }
+        if (survivor != null && outdatesHolds(withTail)) {
             Map<Key, Version> newest = new HashMap<>();
             versions.forEach(version -> newest.put(version.key(), version));
-            survivor
-                    .remains()
-                    .state(false)
-                    .peekAtHolds()
-                    .queuedVersions(key -> newest.computeIfAbsent(key, shop.store()::latest))
+            holdsOfSurvivor(withTail)
+                    .queuedVersions(key -> sinceComparison(newest.computeIfAbsent(key, shop.store()::latest)))
                     .stream()
                     .filter(version -> holds(version.key()))
                     .forEach(versions::add);
         }
         return versions;
+    }
+
+    /** A key may have been written and deleted again before the full, with no version left to show it. */
+    private Version sinceComparison(Version newest) {
+        return newest.timestamp() < comparedAt ? new Version(newest.key(), comparedAt, newest.value()) : newest;
     }
 
     private CompletableFuture<Founded> open(Saved saved, Past past, boolean withTail, List<Version> versions) {
