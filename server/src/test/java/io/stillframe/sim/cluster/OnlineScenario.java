@@ -251,11 +251,9 @@ public final class OnlineScenario {
             return shown.state().isFinal();
         });
         assertThat(ended.state()).as("%s", ended).isEqualTo(JobState.COMPLETE);
-        // A rebuilt metadata group ends the job if requests have loaded every key, and says that it has no counts.
-        boolean hasNoCounts = repairs && String.valueOf(ended.error()).contains("its counts were lost");
         assertThat(ended.versions())
                 .as("the rows that the job counted")
-                .isEqualTo(hasNoCounts ? 0 : former.rowsAt(1).size());
+                .isEqualTo(former.rowsAt(1).size());
         // From here on, a key that was left closed could not be loaded on demand.
         world.destination().alsoAroundEachCall((_, name) -> {
             if (name.matches(".*/backup-\\d+/.*\\.data")) {
