@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stillframe.client.AsyncClient;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.client.ScanPage;
+import io.stillframe.history.Tags;
 import io.stillframe.protocol.Condition;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.Key;
@@ -47,6 +48,8 @@ final class Payers {
         UNKNOWN
     }
 
+    private record Expiring(long writtenAt, long deadline) {}
+
     final List<SimMachine> machines = new ArrayList<>();
 
     /** Those of the clients that follow. */
@@ -58,7 +61,8 @@ final class Payers {
     private final Key swapped;
     private final Map<Key, Fate> marks = new TreeMap<>();
     private final Map<Key, Long> acknowledged = new TreeMap<>();
-    private final Map<Key, Long> deadlines = new TreeMap<>();
+    private final Map<Key, Expiring> expiring = new TreeMap<>();
+    private final List<Long> handovers = new ArrayList<>();
     private int outstanding;
     private long serial;
     private boolean stopped;
@@ -81,6 +85,11 @@ final class Payers {
         new Payer(machine, options, thinkTimeMax).next();
     }
 
+    /** The source was left at this time of its own. */
+    void onSwitched(long asOf) {
+        handovers.add(asOf);
+    }
+
     void stop() {
         stopped = true;
         simulator.await("the payers' last answers", Terminal.PATIENCE, () -> outstanding == 0);
@@ -97,10 +106,21 @@ final class Payers {
         assertThat(accounts.stream().mapToLong(key -> numberIn(found.get(key))).sum())
                 .as("the sum of all accounts")
                 .isZero();
-        deadlines.forEach((key, deadline) -> assertThat(
+        expiring.forEach((key, write) -> assertThat(
                         Optional.ofNullable(found.get(key)).map(Version::expires))
                 .as("the deadline of %s", key)
-                .isEqualTo(Optional.of(deadline).filter(time -> time > all.timestamp())));
+                .isEqualTo(Optional.of(write.deadline()).filter(time -> time > reachedSince(write, all.timestamp()))));
+    }
+
+    /** The highest time of any source that had the write. What has expired stays gone on a successor whose time is behind. */
+    private long reachedSince(Expiring write, long now) {
+        return handovers.stream()
+                .dropWhile(asOf -> tagOf(asOf) != tagOf(write.writtenAt()))
+                .reduce(now, Math::max);
+    }
+
+    private static long tagOf(long timestamp) {
+        return timestamp % 1000 * Tags.COUNT / 1000;
     }
 
     private static Key under(Key stem, String name) {
@@ -258,7 +278,8 @@ final class Payers {
                             key,
                             List.of(),
                             Step.put(key, new byte[simulator.random().nextInt(600)], lifetime))
-                    .thenAccept(written -> deadlines.put(key, lifetime.deadlineFrom(written.timestamp())));
+                    .thenAccept(written -> expiring.put(
+                            key, new Expiring(written.timestamp(), lifetime.deadlineFrom(written.timestamp()))));
         }
 
         private CompletableFuture<Response.Written> write(Key near, List<Condition> conditions, Step... steps) {

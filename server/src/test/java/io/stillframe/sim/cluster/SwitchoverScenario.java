@@ -285,6 +285,7 @@ public final class SwitchoverScenario {
     private void onSwitched(Switchover.Result result) {
         simulator.log(() -> "SWITCHOVER " + result);
         simulator.count("switchovers");
+        payers.onSwitched(result.asOf());
         if (weather == Weather.CALM && simulator.counts().get("knobs turned") == null) {
             assertThat(result.pauseSeconds()).isLessThan(CALM_PAUSE_MAX.toMillis() / 1e3);
         }
