@@ -90,6 +90,8 @@ class SealTest {
                 .observe(cluster.node(2).ranges.now() + Duration.ofSeconds(5).toNanos());
         long before = cluster.put("z", "before");
         cluster.change("", new RangeChange.Merge(Key.of("m")));
+        // The next write could hear the time from it.
+        cluster.cutOff(2);
 
         assertThat(cluster.put("z", "after")).isGreaterThan(before);
     }
