@@ -20,8 +20,8 @@ newest state is refused with the `--as-of` that works. `backup verify` fails, an
 **Tests.** `LostNewestTest`, from `aNewClusterDoesNotTakeTheEarlierStateForTheNewest` on.
 
 **Cost.** A read and a write after each backup, and each minute of rounds with changes. A read and a listing of the holds for each restore of the newest state. The note is written once the upgrade is final.
-A needless refusal, which names the time to give, follows a deletion of the newest backup by 0.7.1. A standby that a failed switchover has left ahead of the collection also causes one, until the backups catch up.
+A needless refusal, which names the time to give, follows a deletion of the newest backup by 0.7.1. [Two others](sound-collections-are-taken-for-lost.md) are fixed.
 
 **Left.** The last minute of rounds can vanish unnoticed, unless a standby has seen it; a note for each round would add a request to every one. If all files go back together
 and no standby lives, the collection is byte for byte a sound one of an earlier time, so no reader of it can tell. `aNewClusterNoticesAShareThatHasGoneBackWithoutAnyWitness` is expected to fail.
-A copy by another program that took the note first is such a collection too. `backup copy` leaves no note in its copy.
+A copy by another program that took the note first is such a collection too. [A copy and a successor](lost-backups-of-a-copy-or-successor-go-unnoticed.md) have open cases.

@@ -101,7 +101,8 @@ public final class States {
                 break;
             }
         }
-        return toRestore(shortest.asOf(), clusterId, Span.ALL, false).chain();
+        return unlessLaterAreLost(asOf, toRestore(shortest.asOf(), clusterId, Span.ALL, false))
+                .chain();
     }
 
     /** The cluster's own fingerprint at the chain's time, if it was recorded with a backup. */

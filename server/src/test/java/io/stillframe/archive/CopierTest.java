@@ -64,6 +64,19 @@ class CopierTest {
         assertThat(inCopy().verify(null, Runnable::run).problems()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itGoesOnWhileTheStoreFailsDeletesOrTheReadingOfItsRules(boolean deletes) {
+        to.onEachProbe((operation, _) -> {
+            if (deletes == (operation == Operation.DELETE)) {
+                throw MemoryDestination.outage();
+            }
+        });
+
+        assertThat(copy().asOf()).isEqualTo(420);
+        assertThat(restorableInCopy()).containsExactly(new Period(100, 420, CLUSTER));
+    }
+
     /** The second run also enters a new key, pins, folds and prunes. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

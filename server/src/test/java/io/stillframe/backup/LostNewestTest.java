@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.stillframe.KnownIssue;
 import io.stillframe.archive.destination.Layout;
+import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.format.BackupSummary;
 import io.stillframe.backup.api.JobCalls;
 import io.stillframe.backup.api.JobInfo;
@@ -286,6 +287,32 @@ class LostNewestTest extends ClusterFixture {
 
         assertThat(other.completed(other.startRestore(NEWEST, "")).asOf()).isEqualTo(full);
         assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+    }
+
+    @Test
+    void aDeletionThatHadToBeRepeatedIsNoLoss() {
+        String newest = archive.list().getLast().id();
+        destination.beforeEachCall((operation, name) -> {
+            if (operation == MemoryDestination.Operation.DELETE && name.equals(Layout.manifestOf(newest))) {
+                throw MemoryDestination.outage();
+            }
+        });
+        assertThatThrownBy(() -> archive.deletions().delete(Set.of(newest), Long.MAX_VALUE, Runnable::run))
+                .hasMessageContaining("unavailable");
+        destination.beforeEachCall(MemoryDestination.Fault.NONE);
+        archive.deletions().delete(Set.of(newest), Long.MAX_VALUE, Runnable::run);
+
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+        assertThat(archive.state(null, null, false).chain().asOf()).isEqualTo(full);
+    }
+
+    @Test
+    void aDrillOfTheNewestStateNoticesTheLoss() {
+        loseLaterFiles(false);
+        String owner = archive.list().getLast().clusterId();
+
+        assertThatThrownBy(() -> archive.states().toDrill(null, owner)).hasMessageContaining(REFUSAL);
+        assertThat(archive.states().toDrill(full, owner).asOf()).isEqualTo(full);
     }
 
     @Test

@@ -78,6 +78,19 @@ class SwitchoverTest extends ClusterFixture {
         assertThat(standby.status().warnings()).isEmpty();
     }
 
+    @Test
+    void thereAndBackWithoutABackupTheCollectionHasLostNothing() {
+        follow(true);
+        cluster.call(new ScheduleCalls.PauseSchedule(schedule(cluster).schedule()));
+        switchOver(cluster, standby);
+        pass(5);
+        switchOver(standby, cluster);
+        pass(65);
+
+        assertThat(archive.deletions().holds(0)).isNotEmpty();
+        assertThat(archive.verify(null, Runnable::run).problems()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aFullThatEndsAfterTheLastWriteDoesNotPassForItsBackup(int secondsLater) {

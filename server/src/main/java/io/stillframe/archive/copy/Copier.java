@@ -135,6 +135,7 @@ public final class Copier {
     private @Nullable Long upkeepAt;
     private boolean deleting;
     private @Nullable String whyNotDeleted;
+    private @Nullable String whyNotSwept;
     private @Nullable String whyFilesMayBeLost;
     private long bytesCopied;
 
@@ -176,7 +177,7 @@ public final class Copier {
         Reading reading = before == null || upkeepDue || retryDue ? null : update(before, now);
         reading = reading != null ? reading : read(now, steward, upkeepDue);
         if (upkeepDue) {
-            upkeep.sweep(source);
+            sweep();
             upkeepAt = now;
             deleting = true;
         }
@@ -199,7 +200,7 @@ public final class Copier {
         List<String> problems = new ArrayList<>(reading.problems());
         setbacks.forEach(
                 (id, setback) -> problems.add(notCopied(id, setback.failure().getMessage())));
-        Stream.concat(upkeep.obstacles(), Stream.ofNullable(whyNotDeleted))
+        Stream.concat(upkeep.obstacles(), Stream.ofNullable(whyNotDeleted != null ? whyNotDeleted : whyNotSwept))
                 .forEach(why -> problems.add("could not delete the copy's old backups: " + why));
         return new Progress(
                 reading.plan().newest(),
@@ -300,8 +301,7 @@ public final class Copier {
             copyProofs(held.stream()
                     .filter(backup -> listedThere.contains(backup.id()))
                     .toList());
-            whyFilesMayBeLost = copy.deletions()
-                    .whyFilesMayBeLost(to.contents(), retention.keep().neededNanos(), now);
+            whyFilesMayBeLost = harmOfRules(to, now);
         }
 
         Map<String, String> unfit = new TreeMap<>(from.damaged());
@@ -523,6 +523,24 @@ public final class Copier {
         } catch (ArchiveException failure) {
             deleting = false;
             whyNotDeleted = failure.getMessage();
+        }
+    }
+
+    private void sweep() {
+        try {
+            upkeep.sweep(source);
+            whyNotSwept = null;
+        } catch (ArchiveException failure) {
+            whyNotSwept = failure.getMessage();
+        }
+    }
+
+    private @Nullable String harmOfRules(View to, long now) {
+        try {
+            return copy.deletions()
+                    .whyFilesMayBeLost(to.contents(), retention.keep().neededNanos(), now);
+        } catch (ArchiveException failure) {
+            return "its store's lifecycle rules could not be read: " + failure.getMessage();
         }
     }
 

@@ -148,13 +148,16 @@ final class CopyUpkeep {
 
     /** Call it before each reading of the copy's whole log, which it keeps short. */
     void keepLogShort(long now) {
+        boolean isForbidden = false;
         try {
             copy.destination().requireRightToDelete();
             mayDelete = true;
-        } catch (SetupException forbidden) {
+        } catch (ArchiveException failure) {
+            // Copying goes on. A fold or a pruning that meets the same failure reports it.
             mayDelete = false;
+            isForbidden = failure instanceof SetupException;
         }
-        leftovers.unlist(now - FOLD_DELAY.toNanos(), mayDelete);
+        leftovers.unlist(now - FOLD_DELAY.toNanos(), !isForbidden);
     }
 
     /** Deletes the files of the backups that the source let go before they were complete here, and the notices about such backups. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Deletes the backups that an operator names, unless another backup or a reader needs one. A damaged one stays only if it is locked. */
@@ -27,7 +28,21 @@ public record NamedDeletion(ReaderHolds holds, Eraser eraser, Set<String> ids, l
         Set<String> unlocked = new HashSet<>();
         Map<String, BackupSummary> newest = new TreeMap<>();
         Set<String> withBackupsLeft = new HashSet<>();
-        List<String> deleted = eraser.delete(evidence, Sanction.GIVEN, view -> {
+        Consumer<List<String>> giveUp = going -> newest.values().stream()
+                .filter(backup -> going.contains(backup.id()) && withBackupsLeft.contains(backup.clusterId()))
+                .forEach(eraser.inventory().notes()::noteGivenUp);
+        // The note goes first, since a repeat no longer finds what an interrupted attempt has unlisted.
+        Sanction noting = going -> {
+            try {
+                giveUp.accept(going);
+            } catch (ArchiveException failure) {
+                // On a full disk it follows the deletion, which makes room.
+                if (!failure.lacksSpace()) {
+                    throw failure;
+                }
+            }
+        };
+        List<String> deleted = eraser.delete(evidence, noting, view -> {
             for (BackupSummary backup : view.snapshot().backups()) {
                 newest.merge(backup.clusterId(), backup, LATER);
                 if (!ids.contains(backup.id())) {
@@ -42,9 +57,7 @@ public record NamedDeletion(ReaderHolds holds, Eraser eraser, Set<String> ids, l
             order.stream().filter(unlocked::add).forEach(id -> requireUnlocked(id, view));
             return order.isEmpty() ? Deletion.NONE : plan(order, view);
         });
-        newest.values().stream()
-                .filter(backup -> deleted.contains(backup.id()) && withBackupsLeft.contains(backup.clusterId()))
-                .forEach(eraser.inventory().notes()::noteGivenUp);
+        giveUp.accept(deleted);
     }
 
     private void requireUnlocked(String id, View view) {

@@ -36,6 +36,7 @@ public final class MemoryDestination implements Destination {
     private volatile Fault after = Fault.NONE;
     private volatile boolean deletesForbidden;
     private volatile @Nullable String harmfulRule;
+    private volatile Fault onProbe = Fault.NONE;
 
     public MemoryDestination() {
         this(new ConcurrentSkipListMap<>());
@@ -86,8 +87,14 @@ public final class MemoryDestination implements Destination {
         deletesForbidden = true;
     }
 
+    /** Strikes before each delete and each probe of that right, and as a read when the store's rules are asked for. */
+    public void onEachProbe(Fault fault) {
+        onProbe = fault;
+    }
+
     @Override
     public void requireRightToDelete() {
+        onProbe.strike(Operation.DELETE, "");
         if (deletesForbidden) {
             throw new SetupException("access denied", null);
         }
@@ -99,6 +106,7 @@ public final class MemoryDestination implements Destination {
 
     @Override
     public @Nullable String whyFilesMayBeLost(Duration neededFor) {
+        onProbe.strike(Operation.READ, "");
         return harmfulRule;
     }
 

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.format.ReaderHolds;
+import io.stillframe.archive.inventory.Scope;
 import io.stillframe.backup.api.RestoreMode;
+import io.stillframe.backup.jobs.state.Fork;
 import io.stillframe.backup.jobs.state.Job;
 import io.stillframe.backup.jobs.state.JobStore;
 import io.stillframe.backup.jobs.state.Phase;
@@ -149,8 +151,22 @@ final class RestoreHolds {
      */
     private static long heldFrom(Job job, Archive archive) {
         return job.phase() == Phase.FOLLOWING || job.chain().isEmpty()
-                ? job.asOf()
+                ? savedTime(job, archive)
                 : Math.min(job.asOf(), archive.manifest(job.chain().getFirst()).asOf());
+    }
+
+    /** A hold also testifies that the collection has had its time. A time that a switchover has brought may be in no backup. */
+    private static long savedTime(Job job, Archive archive) {
+        long reached = job.following().savedUpTo(job.asOf());
+        Fork told = job.order().fork();
+        if (told == null || reached > told.bornAt()) {
+            return reached;
+        }
+        return archive.inventory().snapshot(Scope.ALL).backups().stream()
+                .filter(backup -> backup.clusterId().equals(job.sourceCluster()))
+                .mapToLong(backup -> Math.min(backup.asOf(), reached))
+                .max()
+                .orElse(0);
     }
 
     private CompletableFuture<Void> release(Job job) {
