@@ -9,8 +9,11 @@
 **A first try failed.** Each node began its own doubt at the wall clocks' time. `WallClockTest` showed that one slow clock beside a dead node then unsettles eight hours of sound history,
 and a jump to 1970 would have unsettled all of it for good. So only a majority of all living nodes counts, and the times shown are a period of their own.
 
+The tester of this fix found that a restore asked only the collection, which has the period only after the next backup. For its own backups, the cluster adds its own periods.
+
 **Cost.** A command that reads a collection by a time of day opens up to five more chains.
 
-**Left.** Times from before the correction are off by as much as the clocks were, which nothing records.
+**Left.** Times from before the correction are off by as much as the clocks were, which nothing records. If the clocks are set right while the cluster is stopped, the times that they show during that stop
+are not noted, since cluster time does not run then. Nor does a command without a cluster know of a period before the next backup.
 
 **Test.** `UnsettledTimeTest`.

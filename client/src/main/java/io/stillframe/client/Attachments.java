@@ -280,7 +280,7 @@ final class Attachments implements Pause.Owner {
             old.pin().explainStay("it follows a restore only once `stillframe declare-successor` has been run there");
             return CompletableFuture.allOf();
         }
-        if (origin.asOf() < old.birth().at()) {
+        if (Math.max(origin.asOf(), found.bornAt()) < old.birth().at()) {
             old.pin().explainStay("that cluster has only the keys of an earlier history of this one");
             return CompletableFuture.allOf();
         }

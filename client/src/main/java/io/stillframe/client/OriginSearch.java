@@ -49,7 +49,7 @@ final class OriginSearch {
     /** Another cluster that this search has met, and that was declared the successor of the same one. */
     CompletableFuture<Optional<String>> rivalOf(Origin origin) {
         return Futures.all(List.copyOf(strangers).stream()
-                        .map(address -> findAt(address).exceptionally(unused -> new FindOrigin.Reply(null, null)))
+                        .map(address -> findAt(address).exceptionally(unused -> FindOrigin.Reply.NONE))
                         .toList())
                 .thenApply(replies -> replies.stream()
                         .flatMap(reply -> Stream.ofNullable(reply.origin()))

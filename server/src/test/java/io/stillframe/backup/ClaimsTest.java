@@ -35,6 +35,21 @@ class ClaimsTest extends FailoverFixture {
     }
 
     @Test
+    void aLaterRestoreOfATimeBeforeTheWayBackDoes() {
+        takeOver(next);
+        promote(cluster, confirm(cluster, beginRejoin(cluster)));
+        cluster.call(DECLARE);
+        pass(12);
+        TestCluster restored = anotherCluster("c", 1);
+        restored.completed(restored.startRestore(full.asOf(), ""));
+
+        restored.call(new RecoveryCalls.DeclareSuccessor(false, true));
+        pass(25);
+
+        assertThat(serves(cluster)).isFalse();
+    }
+
+    @Test
     void aDeclarationThatHasTimedOutWritesNoClaimLater() {
         next.nodes.forEach(node -> node.hang("backup-coordinator"));
         assertThatThrownBy(() -> next.call(DECLARE)).hasMessageContaining("no claim could be made");

@@ -199,7 +199,8 @@ class DisasterTest extends ClusterFixture {
         TestCluster restored = cluster.replace(new Admin.InitForRestore());
         assertThatThrownBy(() -> declareSuccessor(restored)).hasMessageContaining("successor of none");
         restored.completed(restoreCluster(restored));
-        assertThat(restored.call(new FindOrigin())).isEqualTo(new FindOrigin.Reply(null, lostCluster));
+        assertThat(restored.call(new FindOrigin()))
+                .matches(found -> found.origin() == null && lostCluster.equals(found.restoredFrom()));
 
         Origin origin = declareSuccessor(restored);
         restored.nodes.forEach(TestNode::cutPower);

@@ -70,6 +70,9 @@ class UnsettledTimeTest extends ClusterFixture {
         cluster.nodes.forEach(node -> node.setWallError(Duration.ofSeconds(-20)));
         pass(5);
         assertThat(cluster.call(new Admin.ListUnsettled()).periods()).anyMatch(period -> period.contains(shownAgain));
+        assertThat(isUnsettled(cluster, shownAgain))
+                .as("before a backup has the period")
+                .isTrue();
         cluster.completed(cluster.startIncremental());
         cluster.nodes.forEach(node -> node.setWallError(Duration.ZERO));
         for (int backup = 0; backup < 8; backup++) {

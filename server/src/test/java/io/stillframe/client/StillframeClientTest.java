@@ -69,7 +69,7 @@ class StillframeClientTest {
                         FindOrigin.class,
                         Role.READ,
                         _ -> CompletableFuture.completedFuture(
-                                new FindOrigin.Reply(new Origin("blue", "lost", 1), "lost")))
+                                new FindOrigin.Reply(new Origin("blue", "lost", 1), "lost", 0)))
                 .onRequest((request, reply) -> reply.accept(answer(request)))
                 .listen(address);
     }

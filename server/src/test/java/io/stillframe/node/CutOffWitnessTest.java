@@ -76,6 +76,20 @@ class CutOffWitnessTest {
     }
 
     @Test
+    void butItShortensNoLifetimeThatWasGivenMeanwhile() {
+        Site site = Site.of(5, TimeService.NONE);
+        site.cutWitnessOff();
+        site.reboot(site.others(), Duration.ofSeconds(-40));
+        site.cluster.runFor(A_MOMENT);
+        site.cluster.result(
+                site.cluster.newClient(site.others().getFirst()).put(SESSION, new byte[1], Duration.ofSeconds(35)));
+
+        site.healFor(A_MOMENT);
+
+        assertThat(site.hasSession()).isTrue();
+    }
+
+    @Test
     void anOperatorEndsTheWaitForANodeThatIsGone() {
         Site site = Site.of(5, TimeService.NONE);
         site.witness().cutPower();

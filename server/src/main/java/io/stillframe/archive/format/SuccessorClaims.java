@@ -19,15 +19,21 @@ public record SuccessorClaims(Destination destination, String formerCluster) {
      * One declaration, or its withdrawal.
      *
      * @param forkedAt the former cluster's time whose keys the successor took. Version 0.7.1 did not note it
+     * @param bornAt the successor's time at which it opened with them. Versions before 0.8.1 did not note it
      */
     public record Claim(
             int format,
             @Nullable String successor,
-            @Nullable Long forkedAt) {
-        public static final Claim NONE = new Claim(FORMAT, null, null);
+            @Nullable Long forkedAt,
+            @Nullable Long bornAt) {
+        public static final Claim NONE = new Claim(FORMAT, null, null, null);
 
         public static Claim of(String successor, @Nullable Long forkedAt) {
-            return new Claim(FORMAT, successor, forkedAt);
+            return new Claim(FORMAT, successor, forkedAt, null);
+        }
+
+        public Claim bornAt(long time) {
+            return new Claim(format, successor, forkedAt, time);
         }
     }
 
@@ -59,7 +65,7 @@ public record SuccessorClaims(Destination destination, String formerCluster) {
 
     private @Nullable Claim read(int number) {
         try {
-            return CheckedJson.read(destination, nameOf(number), FORMAT, Claim.class, "forked_at");
+            return CheckedJson.read(destination, nameOf(number), FORMAT, Claim.class, "forked_at", "born_at");
         } catch (DamagedRecord damage) {
             return Claim.of("(" + nameOf(number) + " is damaged)", null);
         }

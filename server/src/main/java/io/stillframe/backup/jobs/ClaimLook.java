@@ -9,10 +9,11 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Strays;
 import io.stillframe.meta.Lookout;
 import io.stillframe.meta.Lookout.Dismissed;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one look at a collection has found beyond the claims that were dismissed. No two clocks are compared to judge it. See
+ * What one look at a collection has found beyond the claims that were dismissed. Two clocks are compared only for a successor that has gone back beyond the last birth or reopening. See
  * journal/own-stop.md.
  *
  * @param collectionId null where there is none, as on a share that is not mounted
@@ -46,7 +47,12 @@ record ClaimLook(String uri, Numbered newest, @Nullable String collectionId, boo
     String successor(String own, Lookout lookout) {
         Claim claim = newest.claim();
         Long fork = claim.forkedAt();
-        boolean counts = fork != null && fork >= lookout.bornAt() && (isNew || fork >= lookout.sourceSince());
+        if (fork == null) {
+            return null;
+        }
+        // A restore may go back to an earlier history. One that this cluster came back from was born before that.
+        long began = Math.max(fork, Objects.requireNonNullElse(claim.bornAt(), 0L));
+        boolean counts = began >= lookout.bornAt() && (isNew || began >= lookout.sourceSince());
         return counts && !own.equals(claim.successor()) ? claim.successor() : null;
     }
 

@@ -12,7 +12,9 @@ import io.stillframe.meta.Admin;
 import io.stillframe.protocol.UnsettledPeriod;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the unsettled periods that a collection has recorded, so that they outlive their cluster. */
@@ -30,7 +32,28 @@ public final class SavedUnsettled {
                         call -> term.archives()
                                 .call(
                                         Location.parse(call.uri(), call.keyFile()),
-                                        archive -> new Admin.Unsettled(in(archive, call.cluster(), call.asOf()))));
+                                        archive -> in(
+                                                archive,
+                                                call.cluster(),
+                                                call.asOf(),
+                                                term.cluster().clusterId()))
+                                .thenCompose(saved -> saved.isOwn()
+                                        ? term.cluster()
+                                                .callLeader(new Admin.ListUnsettled())
+                                                .thenApply(own -> new Admin.Unsettled(
+                                                        Stream.concat(saved.periods().stream(), own.periods().stream())
+                                                                .toList()))
+                                        : CompletableFuture.completedFuture(new Admin.Unsettled(saved.periods()))));
+    }
+
+    /** A cluster knows of periods in its own history that no backup has yet. */
+    private record Saved(List<UnsettledPeriod> periods, boolean isOwn) {}
+
+    private static Saved in(Archive archive, @Nullable String clusterId, long timestamp, String own) {
+        Chain holder = unlessRefused(() -> archive.chain(timestamp, clusterId));
+        return new Saved(
+                in(archive, clusterId, timestamp),
+                holder != null && holder.backups().getLast().clusterId().equals(own));
     }
 
     /**

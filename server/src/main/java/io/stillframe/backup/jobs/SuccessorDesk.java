@@ -69,8 +69,11 @@ final class SuccessorDesk {
     private FindOrigin.Reply findOrigin() {
         Source row = foreignSource();
         return row == null || !ledger.role().kind().takesClients()
-                ? new FindOrigin.Reply(null, null)
-                : new FindOrigin.Reply(row.successor() ? originOf(row) : null, row.restoredFrom());
+                ? FindOrigin.Reply.NONE
+                : new FindOrigin.Reply(
+                        row.successor() ? originOf(row) : null,
+                        row.restoredFrom(),
+                        ledger.forks().bornAt());
     }
 
     /** A word given in advance would still stand when the standby is promoted for a drill. */
@@ -132,6 +135,7 @@ final class SuccessorDesk {
                 .birthBy(row.asOf())
                 .map(Birth::at)
                 .orElse(0L);
+        long bornAt = ledger.forks().bornAt();
         List<String> rivals = new CopyOnWriteArrayList<>();
         CompletableFuture<Optional<String>> claimed = collection == null
                 ? Futures.failed(ErrorCode.ERR, "the collection that was restored is no longer on record")
@@ -149,7 +153,8 @@ final class SuccessorDesk {
                                 rival.ifPresent(rivals::add);
                                 // Also over its own, since a former cluster that has been opened again heeds only later
                                 // claims.
-                                return Optional.of(SuccessorClaims.Claim.of(own, row.asOf()))
+                                return Optional.of(SuccessorClaims.Claim.of(own, row.asOf())
+                                                .bornAt(bornAt))
                                         .filter(_ -> rival.isEmpty() || call.takeOver());
                             });
                     return Optional.ofNullable(standing.successor());

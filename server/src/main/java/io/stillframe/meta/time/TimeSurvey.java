@@ -120,18 +120,19 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, Naviga
                 || hasLeftLaterTimeBehind();
     }
 
-    /** Whether a node that has yet to hear of the established timeline is ahead of it. */
+    /** Whether a node that has yet to hear of the established, provisional timeline is ahead of it. */
     private boolean hasLeftLaterTimeBehind() {
         long established = established();
-        return surveys()
-                .filter(survey -> survey.standing().established() == established
-                        && survey.standing().measured())
-                .mapToLong(TimelinePort.Survey::highest)
-                .max()
-                .stream()
-                .anyMatch(time -> surveys()
-                        .anyMatch(survey ->
-                                survey.standing().measured() && survey.highest() - time > WallLead.LAG_MIN.toNanos()));
+        return (established & Charter.SETTLED) == 0
+                && surveys()
+                        .filter(survey -> survey.standing().established() == established
+                                && survey.standing().measured())
+                        .mapToLong(TimelinePort.Survey::highest)
+                        .max()
+                        .stream()
+                        .anyMatch(time -> surveys()
+                                .anyMatch(survey -> survey.standing().measured()
+                                        && survey.highest() - time > WallLead.LAG_MIN.toNanos()));
     }
 
     /** Spread evenly over the zones, and in each over the ids, since nodes that were started together tend to fail together. */

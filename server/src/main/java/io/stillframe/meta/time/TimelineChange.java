@@ -69,9 +69,6 @@ final class TimelineChange {
 
     private static final Duration PROOF_PAUSE = Duration.ofMillis(100);
 
-    /** Ids that are drawn at the same time differ in these bits. */
-    private static final int RANDOM_ID_BITS = 32;
-
     private final Cluster cluster;
     private final Roster roster;
     private final RandomGenerator random;
@@ -155,10 +152,11 @@ final class TimelineChange {
 
     private CompletableFuture<Void> replace(TimeSurvey before) {
         List<Charter> old = before.binding();
-        long count = old.isEmpty() ? 0 : old.getLast().id() >> RANDOM_ID_BITS;
+        long count = old.isEmpty() ? 0 : old.getLast().id() >> Charter.RANDOM_ID_BITS;
         // Of two at once the higher id stays. If that were a provisional one, the other would make its time final.
-        long half = 1L << (RANDOM_ID_BITS - 1);
-        long id = ((count + 1) << RANDOM_ID_BITS) + (before.settlesTime() ? half : 0) + random.nextLong(1, half);
+        long id = ((count + 1) << Charter.RANDOM_ID_BITS)
+                + (before.settlesTime() ? Charter.SETTLED : 0)
+                + random.nextLong(1, Charter.SETTLED);
         Charter charter = new Charter(
                 id,
                 before.chooseMembers(

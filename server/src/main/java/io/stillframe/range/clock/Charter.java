@@ -15,6 +15,12 @@ public record Charter(long id, List<Integer> members) {
     /** So many failures as would stop a timeline have long since stopped some range. */
     public static final int MEMBERS_MAX = 7;
 
+    /** Ids that are drawn at the same time differ in these bits. */
+    public static final int RANDOM_ID_BITS = 32;
+
+    /** Set in an id unless the timeline is provisional, and so gives no key a lifetime. */
+    public static final long SETTLED = 1L << (RANDOM_ID_BITS - 1);
+
     /**
      * Whether nodes write by it only {@linkplain ClusterClock#isInCompany in company}. In a smaller cluster that would stop
      * about as many ranges as it frees.

@@ -201,7 +201,10 @@ public final class Timelines {
         if (charter.id() <= established) {
             return;
         }
-        if (leftBehind == null) {
+        if ((charter.id() & Charter.SETTLED) != 0) {
+            // Lifetimes may have been given by it, which a jump would cut short.
+            leftBehind = null;
+        } else if (leftBehind == null) {
             leftBehind = boundsByOwnTicks();
         }
         bind(charter);
