@@ -31,7 +31,7 @@ Only the last was built.
 - An `EXEC` that matches gets `UNKNOWN`. A plain write that matches is only held for a second, while the node reads on. The tail of an ended `MULTI` brings its `EXEC` without waiting for a reply, and an innocent write does not.
 - A stopping node folds its filters into one of at most 1 MiB, which goes to the keepers' disks with its last note. So a rolling restart refuses nobody.
 - The short lists of 0.8.0 stay. They refuse at once where a connection has just broken, and are all that a node of 0.8.0 can ask for. The rest waits for the upgrade to be final, except at the same node.
-- Every library that names itself is guarded, but for Jedis and redis-py. Unknown names count as one sender, so that they cannot fill the notes.
+- Every library that names itself is guarded, but for Jedis. redis-py is [guarded only for its watches](bugs/redis-py-loses-its-watch-in-a-health-check.md). Unknown names count as one sender, so that they cannot fill the notes.
 - Filters, suspicions and keepers' copies take at most 5% of the `commands` budget. Watches that do not fit make the suspicion unlimited.
 
 A cluster that has just taken another's place has none of that one's notes, and suspects anything for a minute. A switchover carries the topics over during its pause, which spares the libraries that had no transaction.
@@ -64,6 +64,7 @@ Three of 0.8.0's rounds ran on a busier machine. Against its quiet three alone, 
 
 - A library without a name, and one that comes back after over a minute.
 - The tail of an ended `MULTI` whose `EXEC` arrives over a second after its first write.
+- The rest of [a `MULTI` that reached no node](bugs/lettuce-drops-a-multi-and-sends-its-writes.md), if its `EXEC` comes late.
 - A `MULTI` of Lettuce that goes on for over 5 s after a restore or promotion.
 - A transaction that begins at a successor, and goes on at a former source that an operator has reopened.
 - A transaction without a `WATCH` that is sent again whole. That is [a repeated write](write-deadlines.md).

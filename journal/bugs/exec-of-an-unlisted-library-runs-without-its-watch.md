@@ -6,6 +6,6 @@
 
 **Cause.** The guard had a list of four libraries that hide a break.
 
-**Fix.** It has a list of the two that are known to report one, Jedis and redis-py, and guards every other name. Those libraries pay [what the four paid](../cut-transactions.md#cost).
+**Fix.** It has a list of the two that are known to report one, Jedis and redis-py, and guards every other name. redis-py [proved not to belong there](redis-py-loses-its-watch-in-a-health-check.md). The guarded libraries pay [what the four paid](../cut-transactions.md#cost).
 
 **Test.** `CutTransactionTest.aLibraryIsGuardedUnlessItIsKnownToReportABreak`.

@@ -27,16 +27,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class CutGuard {
     /** The starts of the names of the libraries that are known to fail a transaction whose connection breaks. */
-    private static final List<String> REPORT_BREAKS = List.of("jedis", "redis-py");
+    private static final List<String> REPORT_BREAKS = List.of("jedis");
 
     /** Each of these casts doubt only on itself. All others count as one, so that names cannot fill the notes. */
-    private static final List<String> TOLD_APART = List.of("lettuce", "ioredis", "iovalkey", "node-redis", "glide");
+    private static final List<String> TOLD_APART =
+            List.of("lettuce", "ioredis", "iovalkey", "node-redis", "glide", "redis-py");
 
     /** These show their program an error inside MULTI. The others may go on filling it, however long they are refused. */
     private static final List<String> REPORT_ERRORS = List.of("ioredis", "iovalkey", "node-redis", "glide");
 
-    /** It sends each command of a MULTI by itself, so one that comes in one piece is noted as open too. */
+    /**
+     * It sends each command of a MULTI by itself, so one that comes in one piece is noted as open too. At a reset it drops its
+     * oldest unanswered command and sends the others again, so it can also lose a MULTI that no node has seen.
+     */
     private static final String SENDS_PIECES = "lettuce";
+
+    /** Its health check reconnects silently between commands. It never parts a MULTI, or sends a watched one again. */
+    private static final String LOSES_ONLY_WATCHES = "redis-py";
 
     private static final long REFUSAL_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -56,6 +63,7 @@ final class CutGuard {
     private final Executor loop;
     private final String sender;
     private final boolean sendsPieces;
+    private final boolean losesOnlyWatches;
     private final boolean reportsErrors;
     private final Trails.Trail trail;
     private final Writes writes;
@@ -113,12 +121,15 @@ final class CutGuard {
         this.loop = loop;
         sender = library + (bearer instanceof Bearer.NamedUser(String name) ? " user " + name : " role " + bearer);
         sendsPieces = library.equals(SENDS_PIECES);
+        losesOnlyWatches = library.equals(LOSES_ONLY_WATCHES);
         reportsErrors = REPORT_ERRORS.contains(library);
         trail = cuts.newTrail(sender);
         writes = trail.writes();
         greetedNanos = cuts.nanoTime();
         inquire(Kind.WATCH, false);
-        inquire(Kind.MULTI, false);
+        if (!losesOnlyWatches) {
+            inquire(Kind.MULTI, false);
+        }
     }
 
     /** Null without a name, and for a library that reports a break. The inquiries begin now, beside the rest of the greeting. */
@@ -313,7 +324,7 @@ final class CutGuard {
 
     private CompletableFuture<Boolean> repeatsMulti(Doubt doubt) {
         Suspicion suspicion = doubt.suspicion.get();
-        if (writes.isEmpty()) {
+        if (writes.isEmpty() || losesOnlyWatches) {
             return CompletableFuture.completedFuture(false);
         }
         return suspicion.writes().contains(writes.hashUnder(watchCount)) || (suspicion.unlimited() && watchCount == 0)
@@ -328,12 +339,28 @@ final class CutGuard {
             return CompletableFuture.completedFuture(true);
         }
         CompletableFuture<Boolean> matches = cuts.mayRepeatWrite(doubt.witnesses, sender, hash);
-        if (!matches.getNow(true)) {
+        if (!sendsPieces && !matches.getNow(true)) {
             return matches;
         }
         Lookahead begun = new Lookahead(cuts, loop);
         lookahead = begun;
-        return matches.thenComposeAsync(begun::judge, loop);
+        if (!sendsPieces) {
+            return matches.thenComposeAsync(hasPrint -> hasPrint ? begun.search() : begun.skip(), loop);
+        }
+        return matches.thenCombine(mayHaveLostAWatch(), Boolean::logicalOr)
+                .thenComposeAsync(isSuspected -> isSuspected ? begun.search() : begun.glance(), loop);
+    }
+
+    private CompletableFuture<Boolean> mayHaveLostAWatch() {
+        Doubt doubt = doubts.get(Kind.WATCH);
+        if (doubt == null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        Doubt current = doubt.era == cuts.era() ? doubt : inquire(Kind.WATCH, false);
+        return current.inquiry.handleAsync(
+                (_, _) -> current.suspicion.get().unlimited()
+                        || !current.suspicion.get().watches().isEmpty(),
+                loop);
     }
 
     private void end(boolean isRefused) {

@@ -6,34 +6,49 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Looks behind a write for an EXEC or DISCARD that has no MULTI. A library that sends the tail of an ended MULTI again sends
+ * Looks behind a write for an EXEC or DISCARD that has no MULTI. A library that sends the tail of a MULTI again sends
  * its end too, without waiting for a reply. Only the connection's loop uses it.
  */
 final class Lookahead {
     /** The wait is made of steps, so that one stall of this node cannot use it up. */
     private static final Duration STEP = Duration.ofMillis(250);
 
+    private static final Duration STEP_OF_GLANCE = Duration.ofMillis(2);
     private static final int STEPS = 4;
     private static final long BYTES_MAX = 1 << 20;
 
+    private enum Sight {
+        NOTHING,
+        STRAY_END,
+        CANNOT_TELL
+    }
+
     private final Cuts cuts;
     private final Executor loop;
-    private final CompletableFuture<Boolean> found = new CompletableFuture<>();
+    private final CompletableFuture<Sight> found = new CompletableFuture<>();
     private boolean insideRequest;
 
     /** The wait begins now, beside the search for the write's print. */
     Lookahead(Cuts cuts, Executor loop) {
         this.cuts = cuts;
         this.loop = loop;
-        step(STEPS);
+        step(STEP, STEPS);
     }
 
-    /** Whether the write may belong to a MULTI. That is so also if it cannot tell. */
-    CompletableFuture<Boolean> judge(boolean hasPrint) {
-        if (hasPrint) {
-            return found;
-        }
-        found.complete(false);
+    /** Whether a suspected write may belong to a MULTI. That is so also if it cannot tell. */
+    CompletableFuture<Boolean> search() {
+        return found.thenApply(sight -> sight != Sight.NOTHING);
+    }
+
+    /** Whether a write that nothing else speaks against has come in one burst with a stray end. */
+    CompletableFuture<Boolean> glance() {
+        step(STEP_OF_GLANCE, STEPS);
+        return found.thenApply(sight -> sight == Sight.STRAY_END);
+    }
+
+    /** Lets the write pass. */
+    CompletableFuture<Boolean> skip() {
+        found.complete(Sight.NOTHING);
         return CompletableFuture.completedFuture(false);
     }
 
@@ -49,9 +64,11 @@ final class Lookahead {
         }
         Command command = Command.find(new Arguments(request.words()).keyword());
         if (command == Command.MULTI) {
-            found.complete(false);
-        } else if (command == Command.EXEC || command == Command.DISCARD || heldBytes > BYTES_MAX) {
-            found.complete(true);
+            found.complete(Sight.NOTHING);
+        } else if (command == Command.EXEC || command == Command.DISCARD) {
+            found.complete(Sight.STRAY_END);
+        } else if (heldBytes > BYTES_MAX) {
+            giveUp();
         }
     }
 
@@ -60,14 +77,14 @@ final class Lookahead {
     }
 
     void giveUp() {
-        found.complete(true);
+        found.complete(Sight.CANNOT_TELL);
     }
 
-    private void step(int left) {
+    private void step(Duration step, int left) {
         if (left <= 0 && !insideRequest) {
-            found.complete(false);
+            found.complete(Sight.NOTHING);
         } else if (!isOver()) {
-            cuts.delay(STEP).thenRunAsync(() -> step(left - 1), loop);
+            cuts.delay(step).thenRunAsync(() -> step(step, left - 1), loop);
         }
     }
 }

@@ -3,6 +3,7 @@ package io.stillframe.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.client.ClientOptions;
 import io.stillframe.gateway.SimGateway;
 import io.stillframe.meta.Admin;
@@ -98,6 +99,82 @@ class CutTransactionTest {
 
         assertThat(new Link(other, "Lettuce").ask("INCRBY balance 60")).startsWith("-UNAVAILABLE");
         assertThat(new Link(other, "Lettuce").ask("SET plain 1")).isEqualTo("+OK");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norAWatchedOneWhoseMultiReachedNoNode(Cut cut) {
+        form(cut == Cut.ONLY_NODE_RESTARTED ? 1 : 3);
+        Link link = new Link(first, "Lettuce");
+        link.ask("WATCH balance");
+        cluster.put("balance", "150");
+        TestNode node = make(cut, link);
+
+        Link next = new Link(node, "Lettuce");
+        next.send("SET balance 90");
+        cluster.runFor(Duration.ofMillis(700));
+        next.send("EXEC");
+
+        assertThat(next.reply(2)).startsWith("-UNKNOWN");
+        assertThat(cluster.get("balance")).isEqualTo("150");
+        assertThat(new Link(node, "Lettuce").ask("SET plain 1")).isEqualTo("+OK");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"EXEC", "DISCARD"})
+    void norAnUnwatchedOneThatBringsItsEnd(String end) {
+        form(3);
+        Link next = new Link(other, "Lettuce");
+
+        next.ask("DECRBY balance 60", "INCRBY ann 60", end);
+
+        assertThat(next.reply(1)).startsWith("-UNAVAILABLE");
+        assertThat(next.ask("INCR balance")).isEqualTo(":101");
+    }
+
+    @Test
+    void norOneWhoseEndComesLate() {
+        form(3);
+        Link link = new Link(first, "Lettuce");
+        link.ask("WATCH balance");
+        cluster.put("balance", "150");
+        Link next = new Link(make(Cut.CLOSED, link), "Lettuce");
+
+        next.ask("SET balance 90");
+        next.ask("EXEC");
+
+        KnownIssue.expectedToFail(
+                "but was: \"90\"", () -> assertThat(cluster.get("balance")).isEqualTo("150"));
+    }
+
+    @Test
+    void aFirstWriteThatNothingSpeaksAgainstIsSoonRunWhateverIsBehindIt() {
+        form(3);
+        Link lone = new Link(other, "Lettuce");
+        Link loader = new Link(other, "Lettuce");
+        cluster.runFor(Duration.ofSeconds(3));
+        long startNanos = cluster.simulator.nowNanos();
+
+        assertThat(lone.ask("SET plain 1")).isEqualTo("+OK");
+        assertThat(Duration.ofNanos(cluster.simulator.nowNanos() - startNanos)).isLessThan(Duration.ofMillis(200));
+        loader.ask(IntStream.range(0, 40)
+                .mapToObj(n -> "SET row" + n + " " + "v".repeat(40_000))
+                .toArray(String[]::new));
+        assertThat(loader.replies.toString().lines()).containsOnly("+OK");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"CLOSED", "KILLED"})
+    void aLibraryThatCanLoseOnlyAWatchIsRefusedForNothingElse(Cut cut) {
+        form(3);
+        Link link = loseANil("redis-py");
+        cluster.runFor(Duration.ofSeconds(7));
+        link.ask("MULTI", "SET balance 90");
+
+        Link next = new Link(make(cut, link), "redis-py");
+
+        assertThat(next.ask("SET balance 90")).isEqualTo("+OK");
+        assertThat(next.ask(DEBIT)).isEqualTo("*1");
     }
 
     @Test
@@ -404,7 +481,7 @@ class CutTransactionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"GlideJS", "GlidePy", "redis-rs", "a-library-of-next-year"})
+    @ValueSource(strings = {"GlideJS", "GlidePy", "redis-py", "redis-rs", "a-library-of-next-year"})
     void aLibraryIsGuardedUnlessItIsKnownToReportABreak(String library) {
         form(3);
         Link link = new Link(first, library);
