@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.backup.api.RowFormat;
 import io.stillframe.backup.work.Totals;
 import io.stillframe.mvcc.VersionView;
@@ -207,6 +208,20 @@ class ImportFileTest implements ImportFile.Listener {
     void aFailureInASubstitutionOrInTheBackgroundCountsToo(String around) throws IOException {
         try (var output = new ProducerOutput("echo key,value; " + around.formatted("sh -c 'echo a,1; exit 3'"))) {
             assertThatThrownBy(() -> sort(output)).hasMessageStartingWith("the command ended with status");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cat <(%s && true)", "cat <(%s) && true", "cat <(%s || exit 1)", "%s & wait"})
+    void soDoesOneWhoseStatusBashDrops(String around) throws IOException {
+        String command = "echo key,value; " + around.formatted("sh -c 'echo a,1; exit 3'");
+        try (var output = new ProducerOutput(command)) {
+            KnownIssue.expectedToFail(
+                    "Expecting code to raise a throwable", () -> assertThatThrownBy(output::readAllBytes));
+        }
+        rowCount = 2L;
+        try (var output = new ProducerOutput(command)) {
+            assertThatThrownBy(() -> sort(output)).hasMessageStartingWith("its number of rows is 1, and --rows says 2");
         }
     }
 
