@@ -44,7 +44,7 @@ final class ImportCommand extends ClusterAction {
     @Option(
             names = "--run",
             paramLabel = "COMMAND",
-            description = "In place of FILE: import what this shell command prints, if all of it succeeds.")
+            description = "In place of FILE: import what this shell command prints, if it succeeds.")
     @Nullable
     String producer;
 
