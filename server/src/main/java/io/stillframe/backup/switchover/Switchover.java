@@ -55,6 +55,9 @@ public final class Switchover {
     /** Clients notice each. */
     private static final int PAUSES_MAX = 3;
 
+    /** An overloaded source may never answer quickly, and must still be able to leave. */
+    private static final int LOOKS_MAX = 3;
+
     /** What a node can take that has never served. */
     private static final long COLD_REQUESTS_PER_SECOND = 1_000;
 
@@ -156,22 +159,27 @@ public final class Switchover {
 
     private CompletableFuture<Result> attempt() {
         begin(Step.CHECKING);
+        return look(1).exceptionallyCompose(this::afterSetback);
+    }
+
+    /** The time that a look takes can hide as much between the clocks, so a slow one is repeated. */
+    private CompletableFuture<Result> look(int number) {
         long startNanos = loop.nanoTime();
         Duration patience = hasMetBoth ? CALL_TIMEOUT : FIRST_CONTACT;
-        return source.persist(0, new DescribeSite(), patience, CALL_TIMEOUT)
-                .thenCompose(from -> {
-                    mayHaveMoved = from.departure() != null;
-                    return target.persist(0, new DescribeSite(), patience, CALL_TIMEOUT)
-                            .thenCompose(to -> {
-                                long tookNanos = loop.nanoTime() - startNanos;
-                                hasMetBoth = true;
-                                return CompletableFuture.allOf(
-                                                source.learn(from.self().addresses()),
-                                                target.learn(to.self().addresses()))
-                                        .thenCompose(_ -> goOn(from, to, tookNanos));
-                            });
-                })
-                .exceptionallyCompose(this::afterSetback);
+        return source.persist(0, new DescribeSite(), patience, CALL_TIMEOUT).thenCompose(from -> {
+            mayHaveMoved = from.departure() != null;
+            return target.persist(0, new DescribeSite(), patience, CALL_TIMEOUT).thenCompose(to -> {
+                long tookNanos = loop.nanoTime() - startNanos;
+                hasMetBoth = true;
+                if (!mayHaveMoved && tookNanos > CLOCKS_APART_MAX.toNanos() && number < LOOKS_MAX) {
+                    return look(number + 1);
+                }
+                return CompletableFuture.allOf(
+                                source.learn(from.self().addresses()),
+                                target.learn(to.self().addresses()))
+                        .thenCompose(_ -> goOn(from, to, tookNanos));
+            });
+        });
     }
 
     private CompletableFuture<Result> afterSetback(Throwable failure) {
