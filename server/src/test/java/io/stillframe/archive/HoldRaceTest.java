@@ -6,8 +6,10 @@ import static io.stillframe.archive.History.incremental;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.destination.ArchiveException;
+import io.stillframe.archive.destination.Layout;
 import io.stillframe.archive.destination.MemoryDestination;
 import io.stillframe.archive.destination.SetupException;
 import io.stillframe.archive.format.BackupSpec;
@@ -69,6 +71,38 @@ class HoldRaceTest {
             assertThat(files.files().keySet()).noneMatch(name -> name.endsWith(".chosen"));
         }
         assertThat(outcomes).containsOnly(true, false);
+    }
+
+    @Test
+    void soDoesOneJustBeforeTheUnlistingOnAStoreThatHasNoRoomForTheNotice() {
+        MemoryDestination files = new MemoryDestination();
+        Archive deleter = new Archive(files, null);
+        deleter.ownership().claim(CLUSTER, false, new Random(1));
+        history.backUp(deleter, full(100), incremental(100, 200), full(300));
+        Archive reader = new Archive(files.withoutFaults(), null);
+        Chain chain = reader.chain(150L);
+        AtomicBoolean unlistsNext = new AtomicBoolean();
+        AtomicBoolean held = new AtomicBoolean();
+        files.beforeEachCall((operation, name) -> {
+            if (operation != MemoryDestination.Operation.PUT_IF_ABSENT) {
+                return;
+            }
+            if (name.endsWith(".chosen")) {
+                unlistsNext.set(true);
+                throw new ArchiveException("no space left on device", true, null);
+            }
+            if (name.startsWith(Layout.LOG + "/") && unlistsNext.getAndSet(false)) {
+                held.set(tryHolding(reader, chain));
+            }
+        });
+
+        List<String> deleted = History.prune(deleter, CLUSTER, 300);
+
+        KnownIssue.expectedToFail(
+                "the held backups",
+                () -> assertThat(held.get() ? chain.ids() : List.<String>of())
+                        .as("the held backups")
+                        .noneMatch(deleted::contains));
     }
 
     @Test

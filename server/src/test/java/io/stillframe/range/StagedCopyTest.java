@@ -2,6 +2,7 @@ package io.stillframe.range;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stillframe.KnownIssue;
 import io.stillframe.protocol.Key;
 import io.stillframe.protocol.RangeDescriptor;
 import io.stillframe.protocol.Span;
@@ -15,6 +16,7 @@ import io.stillframe.wal.WalOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Node 3 has been away for longer than the log reaches, so it gets a copy over keys that it still has. */
 class StagedCopyTest {
     private static final long RANGE = 2;
+    private static final String LAST_KEYS = "the keys of the last replica";
 
     enum Missed {
         WRITES,
@@ -107,6 +110,50 @@ class StagedCopyTest {
         cluster.run(20_000);
 
         assertThatNode3HasCaughtUp();
+    }
+
+    @Test
+    void theOldKeysOutliveTheSenderOnADiskWithoutRoomForBoth() {
+        Stream.of(1, 2).forEach(id -> cluster.node(id).storeDisk.useLargeSegments());
+        fallBehind(Missed.WRITES);
+        IntStream.range(0, 3000).forEach(i -> cluster.put("n" + i, "v"));
+        cluster.run(3000);
+        TestNode small = cluster.node(3);
+        cluster.heal();
+        cluster.lose((_, message) -> {
+            boolean isLast = message instanceof PeerMessage.CopyPart part && part.last();
+            boolean hasOldKeys = small.store.latest(Key.of("gone")).isLive();
+            if (message instanceof PeerMessage.OfCopy) {
+                boolean hasBoth = hasOldKeys && isLast;
+                small.ranges.setDiskSpace(hasBoth ? 0 : 1L << 40, hasBoth);
+            }
+            return !hasOldKeys && isLast;
+        });
+        cluster.run(20_000);
+
+        KnownIssue.expectedToFail(LAST_KEYS, this::assertThatNode3AloneHasTheKeys);
+    }
+
+    @Test
+    void theOldKeysOutliveTheSenderWhenTheOtherHalfOfASplitNeedsTheNode() {
+        BiPredicate<Integer, PeerMessage> rightHalfToNode2 = (to, message) ->
+                to == 2 && message instanceof PeerMessage.ForRaft(long range, RaftMessage _) && range > RANGE;
+        cluster.lose(rightHalfToNode2);
+        fallBehind(Missed.SPLIT);
+        cluster.heal();
+        cluster.lose(rightHalfToNode2.or((_, message) -> message instanceof PeerMessage.CopyPart));
+        cluster.run(60_000);
+
+        KnownIssue.expectedToFail(LAST_KEYS, this::assertThatNode3AloneHasTheKeys);
+    }
+
+    private void assertThatNode3AloneHasTheKeys() {
+        cluster.cutOff(1);
+        cluster.cutOff(2);
+        cluster.run(5000);
+        assertThat(Stream.of("a", "z"))
+                .as(LAST_KEYS)
+                .allMatch(key -> cluster.node(3).store.latest(Key.of(key)).isLive());
     }
 
     private void assertThatNode3HasCaughtUp() {
