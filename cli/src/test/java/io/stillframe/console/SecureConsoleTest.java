@@ -99,12 +99,12 @@ class SecureConsoleTest {
         Key key = Key.of("key");
         try (StillframeClient client =
                 StillframeClient.connect(ClientOptions.of(cluster.address(0)), Tls.load(cluster.certs()))) {
-            IntStream.range(0, 170).forEach(_ -> client.get(key));
+            IntStream.range(0, 3400).forEach(_ -> client.get(key));
             assertThatThrownBy(() -> client.getAsOf(key, Long.MAX_VALUE - 1)).hasMessageContaining("future");
         }
 
         assertThat(sumOf("stillframe_read_duration_seconds_count{kind=\"get\"}"))
-                .isBetween(5.0, 15.0);
+                .isBetween(100.0, 300.0);
         assertThat(sumOf("stillframe_request_errors_total{code=\"FUTURE\"}")).isEqualTo(1);
     }
 

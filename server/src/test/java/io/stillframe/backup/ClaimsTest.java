@@ -91,6 +91,20 @@ class ClaimsTest extends FailoverFixture {
     }
 
     @Test
+    void alsoIfItHasRestartedMeanwhile() {
+        beginOutage();
+        next.call(new RecoveryCalls.DeclareSuccessor(false, true));
+        next.nodes.forEach(node -> node.process().kill());
+        next.nodes.forEach(TestNode::start);
+        pass(25);
+        endOutage();
+
+        pass(25);
+        assertThat(serves(cluster)).isFalse();
+        assertThat(claims().newestAfter(0).number()).isOne();
+    }
+
+    @Test
     void aClusterThatHasRestoredItsOwnBackupsIsNotItsOwnSuccessor() {
         cluster.write(IntStream.range(0, 40).mapToObj(TestCluster::key).toList(), -1);
         cluster.completed(cluster.startRestore(full.asOf(), ""));

@@ -99,6 +99,22 @@ class EarlierClientsTest extends ClusterFixture {
         assertThat(standby.status().role().name()).isEqualTo("closed");
     }
 
+    @Test
+    void soDoesOneThatIsRestoredFromItsOwnBackupsUntilItIsReopened() {
+        follow(false);
+        long ownBackup = archive.list().getFirst().asOf();
+        long job = new SwitchoverCommand(simulator).run(cluster, standby).standbyJob();
+        cluster.ended(cluster.call(new JobCalls.CancelJob(job)));
+
+        cluster.completed(cluster.startRestore(ownBackup, ""));
+
+        assertIsServed(cluster.newClient(options -> options));
+        assertIsRefused(client);
+        cluster.call(new RecoveryCalls.Reopen());
+        pass(2);
+        assertIsServed(client);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aClientThatFollowsRestoresNeverGoesBackToAFormerSuccessor(boolean thatIsOpen) {

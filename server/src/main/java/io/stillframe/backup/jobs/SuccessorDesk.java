@@ -18,7 +18,9 @@ import io.stillframe.backup.work.Location;
 import io.stillframe.backup.work.Trouble;
 import io.stillframe.history.Birth;
 import io.stillframe.history.Branches;
+import io.stillframe.environment.Feature;
 import io.stillframe.meta.Changes;
+import io.stillframe.meta.MetaTable;
 import io.stillframe.protocol.ErrorCode;
 import io.stillframe.protocol.FindOrigin;
 import io.stillframe.protocol.Origin;
@@ -36,19 +38,24 @@ import org.slf4j.LoggerFactory;
 /** Takes the operator's word that this cluster is the successor of the one that it was restored from, and tells clients. */
 final class SuccessorDesk {
     private static final Logger LOG = LoggerFactory.getLogger(SuccessorDesk.class);
+    private static final String KEY = "last";
     private static final Duration CLAIM_TIMEOUT = Duration.ofSeconds(5);
 
     private final Term term;
     private final JobStore store;
     private final Ledger ledger;
 
-    /** Whether this term has taken a declaration that the collection has not. */
+    private final MetaTable<Boolean> owed;
+
+    /** Whether the cluster has taken a declaration that the collection has not. */
     private boolean isClaimOwed;
 
     SuccessorDesk(Term term, JobStore store, Ledger ledger) {
         this.term = term;
         this.store = store;
         this.ledger = ledger;
+        owed = term.leader().table("owed-claim.1", Boolean.class);
+        isClaimOwed = Boolean.TRUE.equals(owed.get(KEY));
     }
 
     void open() {
@@ -63,6 +70,14 @@ final class SuccessorDesk {
         if (isClaimOwed && row != null && row.successor() && ledger.role() instanceof ClusterRole.Serving) {
             claim(row, new RecoveryCalls.DeclareSuccessor(false));
         }
+    }
+
+    /** It is committed before the declaration. A leader of 0.8.0 would leave the row out of date. */
+    private void setOwed(boolean isOwed) {
+        if (isOwed != isClaimOwed && term.cluster().has(Feature.CLUSTER_ROLES)) {
+            term.leader().changes().put(owed, KEY, isOwed).commit();
+        }
+        isClaimOwed = isOwed;
     }
 
     /** A cluster that has been succeeded itself leads no client to it. */
@@ -160,7 +175,7 @@ final class SuccessorDesk {
                     return Optional.ofNullable(standing.successor());
                 });
         return claimed.thenApply(successor -> {
-                    isClaimOwed = false;
+                    setOwed(false);
                     return successor.filter(not(own::equals));
                 })
                 .exceptionally(failure -> {
@@ -171,7 +186,7 @@ final class SuccessorDesk {
                                         .formatted(Trouble.of(failure).reason()));
                     }
                     LOG.warn("The collection could not be told about the succession: {}", Futures.messageOf(failure));
-                    isClaimOwed = !call.undo();
+                    setOwed(!call.undo());
                     return Optional.empty();
                 })
                 .thenCompose(refusing -> rivals.isEmpty() || !call.takeOver() || call.undo()

@@ -513,7 +513,7 @@ public final class ClusterFence {
                     role().require(Change.REOPEN);
                     // Until then it cannot have closed, and there are only claims to dismiss.
                     return term.cluster().has(Feature.SWITCHOVER)
-                            ? change(false, null, null, term.leader().changes())
+                            ? change(false, null, null, earlierClients.noteDeclared(term.leader().changes()))
                             : CompletableFuture.allOf();
                 })
                 .thenApply(_ -> new RecoveryCalls.Reopened(term.cluster().clusterId(), successor));
@@ -543,7 +543,7 @@ public final class ClusterFence {
         }
         if (earlierClients.undeclaredSince() != 0 && role.kind().takesClients()) {
             warnings.add(
-                    "Java clients that knew this cluster before it was promoted or restored, and all of 0.8.0 or earlier, are refused. Unless this is a drill, run `stillframe declare-successor`");
+                    "Java clients that knew this cluster before it was promoted or restored, and all of 0.8.0 or earlier, are refused. Unless this is a drill, run `stillframe declare-successor`, or `stillframe reopen` if it was restored from its own backups");
         }
         return warnings;
     }

@@ -10,7 +10,7 @@ import java.util.Objects;
 
 /**
  * Java clients hold to a cluster's id, which outlasts its history. Those of a former source, and those that a switchover has
- * sent to a standby, may use its next history only if a switchover opened that, or once it has been declared the successor.
+ * sent to a standby, may use its next history only if a switchover opened that, or once it has been declared the successor or reopened.
  */
 final class EarlierClients {
     private static final String KEY = "last";
@@ -61,8 +61,7 @@ final class EarlierClients {
         long since = undeclaredSince();
         if (isSwitchover) {
             since = 0;
-        } else if ((wasClosed || mayBeSentHere() || since != 0)
-                && forks.formerClusterOf(restore).isPresent()
+        } else if ((wasClosed || ((mayBeSentHere() || since != 0) && forks.formerClusterOf(restore).isPresent()))
                 && term.cluster().has(Feature.CLUSTER_ROLES)) {
             since = restore.restore().visibleAt().orElseThrow();
         }
