@@ -4,8 +4,8 @@
 
 **How it showed.** Four of five machines rebooted with slow clocks, saw no outage, and gave out a lock. The fifth returned, time jumped by the outage, and a second client got the lock.
 
-**Cause.** The returning node ended the others' lag even where they had settled their time, and so had accepted lifetimes.
+**Cause.** The returning node ended the others' lag even where they were on no probation, and so had accepted lifetimes.
 
-**Fix.** It does so only on a provisional timeline, which gives none. Otherwise the time lags on, as in 0.8.0, until `clock accept`.
+**Fix.** It does so only on a provisional timeline, and while their wall clocks are ahead of that. The first alone passed our test and failed the tester's script: clocks that are an hour slow give a provisional timeline without a probation. Otherwise the time lags on, as in 0.8.0, until `clock accept`.
 
 **Test.** `CutOffWitnessTest.butItShortensNoLifetimeThatWasGivenMeanwhile`.

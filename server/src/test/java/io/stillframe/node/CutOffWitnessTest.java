@@ -75,15 +75,17 @@ class CutOffWitnessTest {
         assertThat(site.errorOfTime()).isLessThan(Duration.ofSeconds(1));
     }
 
-    @Test
-    void butItShortensNoLifetimeThatWasGivenMeanwhile() {
+    @ParameterizedTest
+    @CsvSource({"40, 0", "3600, 0", "3600, 8"})
+    void butItShortensNoLifetimeThatWasGivenMeanwhile(int secondsSlow, int secondsBeforeItIsAsked) {
         Site site = Site.of(5, TimeService.NONE);
         site.cutWitnessOff();
-        site.reboot(site.others(), Duration.ofSeconds(-40));
+        site.reboot(site.others(), Duration.ofSeconds(-secondsSlow));
         site.cluster.runFor(A_MOMENT);
         site.cluster.result(
                 site.cluster.newClient(site.others().getFirst()).put(SESSION, new byte[1], Duration.ofSeconds(35)));
 
+        site.witness().stall("control", Duration.ofSeconds(secondsBeforeItIsAsked));
         site.healFor(A_MOMENT);
 
         assertThat(site.hasSession()).isTrue();

@@ -130,6 +130,7 @@ record TimeSurvey(List<Integer> nodes, List<Integer> dead, Credit credit, Naviga
                         .mapToLong(TimelinePort.Survey::highest)
                         .max()
                         .stream()
+                        .filter(time -> wallTime() - time > WallLead.LAG_MIN.toNanos())
                         .anyMatch(time -> surveys()
                                 .anyMatch(survey -> survey.standing().measured()
                                         && survey.highest() - time > WallLead.LAG_MIN.toNanos()));

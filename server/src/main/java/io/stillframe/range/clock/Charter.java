@@ -18,7 +18,7 @@ public record Charter(long id, List<Integer> members) {
     /** Ids that are drawn at the same time differ in these bits. */
     public static final int RANDOM_ID_BITS = 32;
 
-    /** Set in an id unless the timeline is provisional, and so gives no key a lifetime. */
+    /** Set in an id unless the timeline is provisional. */
     public static final long SETTLED = 1L << (RANDOM_ID_BITS - 1);
 
     /**

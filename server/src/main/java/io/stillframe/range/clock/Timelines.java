@@ -54,6 +54,9 @@ public final class Timelines {
      */
     private @Nullable Bounds leftBehind;
 
+    /** Whether the others are on probation. If not, they give out lifetimes, which a jump would cut short. */
+    private final PossibleLag othersLag = new PossibleLag();
+
     private @Nullable TickNote lastRun;
 
     public Timelines(int self, Environment environment, ClusterClock clock) {
@@ -247,6 +250,7 @@ public final class Timelines {
         long nowNanos = environment.steadyNanos();
         contacts.note(node, askedNanos);
         lag.hear(node, answer.wallNanos(), nowNanos);
+        othersLag.hear(node, answer.wallNanos(), nowNanos);
         for (Readings.Reading reading : answer.timelines()) {
             if (reading.charter().id() == answer.established()) {
                 establish(reading.charter(), answer.floor());
@@ -284,7 +288,7 @@ public final class Timelines {
         long nowNanos = environment.steadyNanos();
         MemberClock own = isMeasured(established) ? null : ownClock();
         long known = own == null ? clock.now() : Math.max(clock.now(), own.read(nowNanos));
-        if (leftBehind != null) {
+        if (leftBehind != null && isProvenBehind()) {
             known = Math.max(known, leftBehind.earliestAt(nowNanos));
         }
         return binding.values().stream()
@@ -370,7 +374,7 @@ public final class Timelines {
         Bounds union = establishedBounds(nowNanos);
         if (leftBehind != null
                 && union != null
-                && leftBehind.earliestAt(nowNanos) - union.latest() <= WallLead.TOLERANCE.toNanos()) {
+                && (leftBehind.earliestAt(nowNanos) - union.latest() <= WallLead.TOLERANCE.toNanos() || othersLag.review(union.earliest(), nowNanos).isEmpty())) {
             leftBehind = null;
         }
         for (Timeline timeline : binding.values()) {
