@@ -148,6 +148,12 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A switchover fails if hot keys have many versions](switchover-fails-if-hot-keys-have-many-versions.md) (open)
 - [A switchover of very many ranges pauses clients, and fails](switchover-of-very-many-ranges-pauses-and-fails.md) (open)
 - [Writes of unloaded keys end as `UNKNOWN`](writes-of-unloaded-keys-end-as-unknown.md) (open)
+- [A former source that was restored from its own backups took real writes](former-source-restored-from-its-own-backups-takes-writes.md)
+- [A copy's or a successor's newest backups vanish unnoticed](lost-backups-of-a-copy-or-successor-go-unnoticed.md) (open)
+- [A successor forgot the claim that it owed when its metadata leader changed](owed-claim-is-forgotten-at-a-restart.md)
+- [A returning source serves for seconds after it has read its successor's claim](returning-source-serves-after-it-has-read-the-claim.md) (open)
+- [A slow answer hid from a switchover that the clusters' times were apart](slow-answer-hides-the-clocks-from-a-switchover.md)
+- [A successor that was restored to before the last way back got no clients, and stopped no source](successor-from-before-the-way-back-stops-no-source.md)
 
 ## Schedules and continuous backup
 
@@ -289,6 +295,8 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A drill fails on a scratch volume with `noexec`](drill-fails-on-a-volume-without-exec.md) (open)
 - [A restart resets the lag of a copy that is stuck](restart-resets-the-lag-of-a-stuck-copy.md) (open)
 - [An unreadable fingerprint or proof stops copies and lists](unreadable-fingerprint-or-proof-stops-copies-and-lists.md) (open)
+- [Copying stopped while the copy's store failed deletes](copying-stops-while-deletes-fail.md)
+- [Unanswered deletes add up until a copy prunes no more](unanswered-deletes-stop-a-copys-pruning.md) (open)
 
 ## Certificates and permissions
 
@@ -340,6 +348,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [After a switchover, `EXEC` ran without its `WATCH`](exec-runs-without-its-watch-after-a-switchover.md)
 - [Idle Lettuce connections that had run a batch killed the node](idle-connections-keep-their-last-batch.md)
 - [The rest of a slow `MULTI` outlasted its refusal](the-rest-of-a-slow-multi-outlasts-its-refusal.md)
+- [Asynchronous Lettuce dropped a `MULTI`, and its writes ran one by one](lettuce-drops-a-multi-and-sends-its-writes.md) (open)
 
 ## Watches and the order of reads
 
@@ -633,6 +642,8 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Slow clocks hid a repair from a standby](slow-clocks-hide-a-repair-from-a-standby.md)
 - [A standby whose metadata was set back never opened](standby-never-opens-after-a-repair.md)
 - [`backup verify` named no gap for a repair's window](verify-names-no-gap-for-a-repair.md)
+- [A repair brought back deleted counters](repair-brings-back-a-deleted-counter.md)
+- [A repair dropped the rows of a load that ran across a full](repair-drops-a-load-across-a-full.md)
 
 ## Change feeds and breaks in history
 
@@ -680,6 +691,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [An import dropped the rows above a late header](import-drops-the-rows-above-a-late-header.md)
 - [`import --run` completed without the last rows](import-drops-what-a-commands-children-print-late.md)
 - [`import --rows` took a file that was cut in its last row](import-takes-a-counted-file-that-is-cut-in-its-last-row.md)
+- [`import --run` misses a failure whose status bash drops](import-misses-a-failure-whose-status-bash-drops.md) (open)
 
 ## Operators' commands
 
@@ -816,3 +828,8 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [Two tests rested on when a load ended](two-tests-rested-on-when-a-load-ended.md)
 - [Four of the simulator's checks were wrong](four-checks-wrong-in-free-seeds.md)
 - [The newest state needs `--cluster` after 24 failovers](newest-state-needs-a-cluster-after-24-failovers.md) (open)
+- [A test of the console counted too few sampled reads](console-test-counts-too-few-sampled-reads.md)
+- [On a quiet cluster, over a minute of rounds can vanish unnoticed](more-than-a-minute-of-quiet-rounds-vanishes-unnoticed.md) (open)
+- [With redis-py's health checks, `EXEC` ran without its `WATCH`](redis-py-loses-its-watch-in-a-health-check.md)
+- [A node that returned made cluster time jump, and freed locks early](returning-node-cuts-lifetimes-short.md)
+- [Sound collections were said to have lost their newest backups](sound-collections-are-taken-for-lost.md)

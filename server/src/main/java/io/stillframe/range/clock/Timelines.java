@@ -374,7 +374,8 @@ public final class Timelines {
         Bounds union = establishedBounds(nowNanos);
         if (leftBehind != null
                 && union != null
-                && (leftBehind.earliestAt(nowNanos) - union.latest() <= WallLead.TOLERANCE.toNanos() || othersLag.review(union.earliest(), nowNanos).isEmpty())) {
+                && (leftBehind.earliestAt(nowNanos) - union.latest() <= WallLead.TOLERANCE.toNanos()
+                        || othersLag.review(union.earliest(), nowNanos).isEmpty())) {
             leftBehind = null;
         }
         for (Timeline timeline : binding.values()) {

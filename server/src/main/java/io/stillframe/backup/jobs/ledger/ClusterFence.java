@@ -513,7 +513,11 @@ public final class ClusterFence {
                     role().require(Change.REOPEN);
                     // Until then it cannot have closed, and there are only claims to dismiss.
                     return term.cluster().has(Feature.SWITCHOVER)
-                            ? change(false, null, null, earlierClients.noteDeclared(term.leader().changes()))
+                            ? change(
+                                    false,
+                                    null,
+                                    null,
+                                    earlierClients.noteDeclared(term.leader().changes()))
                             : CompletableFuture.allOf();
                 })
                 .thenApply(_ -> new RecoveryCalls.Reopened(term.cluster().clusterId(), successor));

@@ -61,7 +61,9 @@ final class EarlierClients {
         long since = undeclaredSince();
         if (isSwitchover) {
             since = 0;
-        } else if ((wasClosed || ((mayBeSentHere() || since != 0) && forks.formerClusterOf(restore).isPresent()))
+        } else if ((wasClosed
+                        || ((mayBeSentHere() || since != 0)
+                                && forks.formerClusterOf(restore).isPresent()))
                 && term.cluster().has(Feature.CLUSTER_ROLES)) {
             since = restore.restore().visibleAt().orElseThrow();
         }
