@@ -240,3 +240,4 @@ Start with [the order of an export's waits](export-order.md), which is the idea 
 | [Names and rooms](names-and-rooms.md) | How `archive` and `backup.jobs` were divided, and the old and new names of classes |
 | [One harness](one-harness.md) | One package, seven commands, and a brief run of each in CI |
 | [The last check of 0.8.0](last-check-of-0.8.0.md) | Each promise against the clients' record |
+| [The checks of 0.8.1](checks-of-0.8.1.md) | What its fixes were tried with, and what is still to do |

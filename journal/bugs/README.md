@@ -704,6 +704,7 @@ assumed away is a limit of any such system, and stands among [the assumptions](.
 - [A dropped schedule came back and deleted backups](dropped-schedule-comes-back-and-deletes-backups.md)
 - [Commands stay with a node that cannot answer them](commands-stay-with-a-node-that-cannot-answer.md) (open)
 - [`upgrade hold` is lost with one node's disk](upgrade-hold-is-lost-with-one-disk.md) (open)
+- [A Redis connection that was reset could start commands for one more turn](reset-connection-starts-commands-for-one-more-turn.md)
 
 ## Replay at a start
 

@@ -231,6 +231,11 @@ public final class Archive implements AutoCloseable {
         return inventory.view(Scope.ALL, notes().read().badManifests());
     }
 
+    /** The backups that the log lists, whether or not their manifests can be read. */
+    public List<BackupSummary> logged() {
+        return inventory.snapshot(Scope.ALL).backups();
+    }
+
     /** The ids of the complete backups that are later than all in the log. */
     public List<String> beyondTheLog() {
         return new BeyondTheLog(destination, inventory).ids();

@@ -82,6 +82,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         this.session = session;
         scheduler = new Sequencer(
                 backend.forConnection(() -> channel.isOpen() ? presence.goneNanos() : Long.MAX_VALUE), watcher);
+        // channelInactive comes a turn later, and a reply in between would start the commands behind it.
+        channel.closeFuture().addListener(_ -> scheduler.close());
         this.backend = backend;
         parser = new RequestParser(bytes -> memory.gather(session.heldBytes() + bytes));
         long periodNanos = gateway.limits().stallTimeout().toNanos() / CHECKS_PER_STALL_TIMEOUT;
@@ -116,7 +118,6 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         stallChecks.cancel(false);
-        scheduler.close();
         session.onClosed();
         discardInput();
         reportHeldBytes();

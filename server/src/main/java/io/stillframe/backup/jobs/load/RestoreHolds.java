@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.stillframe.archive.Archive;
 import io.stillframe.archive.chain.Chain;
 import io.stillframe.archive.format.ReaderHolds;
-import io.stillframe.archive.inventory.Scope;
 import io.stillframe.backup.api.RestoreMode;
 import io.stillframe.backup.jobs.state.Fork;
 import io.stillframe.backup.jobs.state.Job;
@@ -162,7 +161,7 @@ final class RestoreHolds {
         if (told == null || reached > told.bornAt()) {
             return reached;
         }
-        return archive.inventory().snapshot(Scope.ALL).backups().stream()
+        return archive.logged().stream()
                 .filter(backup -> backup.clusterId().equals(job.sourceCluster()))
                 .mapToLong(backup -> Math.min(backup.asOf(), reached))
                 .max()
